@@ -1,0 +1,32 @@
+package org.zinder.zircon.core;
+
+import java.util.Map;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.storage.StorageStatus;
+
+/**
+ * A snapshot of one node. It contains no key and no peer ({@code no-traces}).
+ *
+ * @param ready whether the node has tunnels to fetch through and, on the ring, has settled and synced
+ * @param networkIntact the result of the size test
+ * @param inviteConflict whether another running node uses this node's invite
+ * @param counters monotonic event counts by snake_case name
+ */
+public record NodeStatus(
+        boolean ready,
+        Role role,
+        Color color,
+        PeerStatus.Reachability reachability,
+        Links links,
+        int tunnelCount,
+        int networkSize,
+        boolean networkIntact,
+        boolean inviteConflict,
+        StorageStatus storage,
+        Map<String, Long> counters) {
+
+    /** Link counts. One link may serve several purposes. */
+    public record Links(int total, int ring, int routing, int guard) {}
+}

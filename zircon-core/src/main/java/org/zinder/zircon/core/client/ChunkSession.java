@@ -1,0 +1,38 @@
+package org.zinder.zircon.core.client;
+
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+
+/**
+ * Requests that belong together, such as those of one file. Sessions use separate tunnels while enough exist. A session
+ * queues any number of requests and sends them in order as flow control permits. Each callback runs exactly once unless
+ * cancelled, and never inside the call.
+ */
+public interface ChunkSession {
+    /** Fetches a verified chunk. */
+    Cancellable fetch(ChunkKey key, Urgency urgency, Consumer<FetchResult> callback);
+
+    /** Stamps and inserts a chunk. Only a publisher may call this. True means saved; false means retry later. */
+    Cancellable insert(Chunk chunk, Consumer<Boolean> callback);
+
+    /**
+     * Counts the copies in the three colors that this node may contact, which hold three quarters of the replicas. The
+     * answer is {@link Answer.ReplicaCount} or {@link FetchResult.RetryLater}.
+     */
+    Cancellable countReplicas(ChunkKey key, Consumer<Answer> callback);
+
+    /** Cancels the pending requests and releases the tunnels. */
+    void close();
+
+    /** How a fetch trades load for latency. */
+    enum Urgency {
+        /** Someone waits for this one chunk: it skips the queue, is hedged early and completes within 5 s. */
+        INTERACTIVE,
+        /** One of many: it obeys flow control, and fails only when the session stops making progress on it. */
+        BULK
+    }
+}

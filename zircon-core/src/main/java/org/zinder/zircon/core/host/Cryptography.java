@@ -1,0 +1,46 @@
+package org.zinder.zircon.core.host;
+
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Opaque;
+
+/** The operations that need this node's keys or the authority's public keys. */
+public interface Cryptography {
+    /** Starts an anonymous one-round-trip handshake with an exit that is not known yet. */
+    Handshake startHandshake();
+
+    /** Answers a reader's offer as the exit, or returns null if {@code offer} is malformed. */
+    @Nullable
+    Acceptance acceptHandshake(Opaque offer);
+
+    /** Signs {@code key} with the publishers' shared key. Only a {@link Role#PUBLISHER} may call this. */
+    Opaque createStamp(ChunkKey key);
+
+    boolean verifyStamp(ChunkKey key, Opaque stamp);
+
+    /** The reader's side of a handshake in progress. */
+    interface Handshake {
+        /** Fresh for each handshake and free of anything that identifies the reader. */
+        Opaque getOffer();
+
+        /** Returns null unless {@code answer} proves that a certified volunteer or publisher answered this offer. */
+        @Nullable
+        Established finish(Opaque answer);
+    }
+
+    record Established(Member exit, TunnelCipher cipher) {}
+
+    /** The {@code answer} has a fixed size and reveals the exit's identity to the reader alone. */
+    record Acceptance(Opaque answer, TunnelCipher cipher) {}
+
+    /** One end of the channel between a reader and an exit. Frames may be lost or reordered. */
+    interface TunnelCipher {
+        Opaque seal(TunnelMessage message);
+
+        /** Returns null if {@code frame} is forged, replayed or malformed. */
+        @Nullable
+        TunnelMessage open(Opaque frame);
+    }
+}

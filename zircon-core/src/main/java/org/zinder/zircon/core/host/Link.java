@@ -1,0 +1,44 @@
+package org.zinder.zircon.core.host;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.model.Member;
+
+/**
+ * An authenticated, encrypted connection to one member. While it is open it delivers each accepted message exactly
+ * once. {@link TrafficClass#CONTROL} messages arrive in order; others may overtake each other.
+ */
+public interface Link {
+    /** An idle link is probed this often. */
+    Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(10);
+
+    /** A link closes when nothing arrives for this long after a message or a keepalive was sent. */
+    Duration SILENCE_TIMEOUT = Duration.ofSeconds(6);
+
+    Member getRemoteMember();
+
+    InetSocketAddress getRemoteAddress();
+
+    /** The smoothed round-trip time. This is a field read, cheap enough to call for each routing candidate. */
+    long getRoundTripNanos();
+
+    /** The bytes that {@link #send} accepted and that have not left this node yet. */
+    long getQueuedBytes();
+
+    void setListener(Listener listener);
+
+    /** Queues {@code message}. Returns false, and drops it, if the link is closed or the queue of its class is full. */
+    boolean send(Message message, TrafficClass trafficClass);
+
+    /** Closes the link and tells the remote end. Queued messages may be lost. The local listener is not called. */
+    void close();
+
+    /** Receives the events of one link. */
+    interface Listener {
+        void onMessage(Message message);
+
+        /** The remote end closed the link, sent a malformed message or stopped responding. */
+        void onClosed();
+    }
+}

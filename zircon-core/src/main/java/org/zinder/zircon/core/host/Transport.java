@@ -1,0 +1,27 @@
+package org.zinder.zircon.core.host;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens mutually authenticated links to members of the same network. */
+public interface Transport {
+    /** A dial fails if no link exists after this long. */
+    Duration DIAL_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Starts accepting inbound links. The acceptor sets each link's listener before it returns. */
+    void listen(Consumer<Link> acceptor);
+
+    /**
+     * Opens a link to whichever member answers at {@code address}, which may be an unresolved host name. The callback
+     * receives null on failure, and otherwise sets the link's listener before it returns.
+     */
+    void dial(InetSocketAddress address, Consumer<@Nullable Link> callback);
+
+    /** Sends a few datagrams to {@code address}, so that the local NAT admits a dial from there. */
+    void punchHole(InetSocketAddress address);
+
+    /** The configured or measured upload capacity. */
+    int getUplinkBytesPerSecond();
+}

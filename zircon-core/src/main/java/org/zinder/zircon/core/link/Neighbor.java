@@ -1,0 +1,31 @@
+package org.zinder.zircon.core.link;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Member;
+
+/** A linked node, as the storage protocols see it. A reconnected node is a new instance. */
+public interface Neighbor {
+    Member getMember();
+
+    long getRoundTripNanos();
+
+    int getUplinkBytesPerSecond();
+
+    /** Whether the node missed an acknowledgement and has sent nothing since. */
+    boolean isSuspected();
+
+    /** Sends a message without a response. Returns false if it was dropped. */
+    boolean send(Message message, TrafficClass trafficClass);
+
+    /**
+     * Calls back exactly once unless cancelled, never inside this call: with the answer, or with
+     * {@link FetchResult#RETRY_LATER} on a timeout, a closed link or a full queue. The answer's type is not checked.
+     */
+    Cancellable request(Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> callback);
+}

@@ -1,0 +1,27 @@
+package org.zinder.zircon.core.message;
+
+import org.zinder.zircon.core.model.Opaque;
+
+/** The unit that a link carries. */
+public sealed interface Message
+        permits Message.Request,
+                Message.Accepted,
+                Message.Response,
+                Message.TunnelFrame,
+                Message.TunnelClose,
+                PeerStatus,
+                StorageNotice {
+
+    /** Asks for one {@link Response}. The sender chooses {@code requestId}, unique among its requests on this link. */
+    record Request(int requestId, Query query) implements Message {}
+
+    /** Confirms receipt of a request whose response takes longer than one round trip. */
+    record Accepted(int requestId) implements Message {}
+
+    record Response(int requestId, Answer answer) implements Message {}
+
+    /** A sealed {@link TunnelMessage}. {@code tunnelId} is the id of the request that opened this tunnel hop. */
+    record TunnelFrame(int tunnelId, boolean towardExit, Opaque sealed) implements Message {}
+
+    record TunnelClose(int tunnelId, boolean towardExit) implements Message {}
+}

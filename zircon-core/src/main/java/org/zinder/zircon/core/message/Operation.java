@@ -1,0 +1,42 @@
+package org.zinder.zircon.core.message;
+
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.StampedChunk;
+
+/** What a routed request does when it reaches the neighborhood of its location. */
+public sealed interface Operation {
+    long getLocation();
+
+    /** An operation on one chunk. Clients send these through tunnels. */
+    sealed interface OnChunk extends Operation {
+        ChunkKey key();
+
+        @Override
+        default long getLocation() {
+            return key().getLocation();
+        }
+    }
+
+    /** The answer is a {@link FetchResult}. */
+    record Fetch(ChunkKey key) implements OnChunk {}
+
+    /** Stores the chunk on its replica set, in all colors. The answer is {@link Answer.ReplicaCount}. */
+    record Insert(StampedChunk stampedChunk) implements OnChunk {
+        @Override
+        public ChunkKey key() {
+            return stampedChunk.getKey();
+        }
+    }
+
+    /** Counts durable copies on nodes of {@code polledColors}. The answer is {@link Answer.ReplicaCount}. */
+    record CountReplicas(ChunkKey key, ColorSet polledColors) implements OnChunk {}
+
+    /** Asks for the ring nodes around {@code location}. The answer is {@link Answer.Contacts}. */
+    record Lookup(long location) implements Operation {
+        @Override
+        public long getLocation() {
+            return location;
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.zinder.zircon.core.message;
+
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Opaque;
+
+/** The body of a request. */
+public sealed interface Query permits Query.Route, Query.ListNeighbors, Query.OpenTunnel, StorageQuery {
+
+    /** Carries {@code operation} greedily toward its location, through nodes of {@code allowedColors} only. */
+    record Route(Operation operation, ColorSet allowedColors, int hopLimit) implements Query {}
+
+    /** Asks for the receiver's ring neighbors. The answer is {@link Answer.Contacts}. */
+    record ListNeighbors() implements Query {}
+
+    /** Asks the receiver to be the next node of a tunnel. The answer is {@link Answer.TunnelOpened}. */
+    record OpenTunnel(TunnelPosition position, Opaque handshakeOffer) implements Query {}
+
+    enum TunnelPosition {
+        STEM,
+        MIDDLE,
+        EXIT
+    }
+}

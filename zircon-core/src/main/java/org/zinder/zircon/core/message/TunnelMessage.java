@@ -1,0 +1,33 @@
+package org.zinder.zircon.core.message;
+
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ColorSet;
+
+/** What a reader and an exit exchange. Relays see it only sealed and padded to one of two sizes. */
+public sealed interface TunnelMessage {
+    /** The padded plaintext size of a message without a chunk. */
+    int SMALL_SIZE_BYTES = 64;
+
+    /** The padded plaintext size of a message with a chunk. */
+    int LARGE_SIZE_BYTES = Chunk.SIZE_BYTES + 128;
+
+    int requestId();
+
+    /** From the reader: route {@code operation} through {@code allowedColors}. */
+    record Submit(int requestId, Operation.OnChunk operation, ColorSet allowedColors) implements TunnelMessage {}
+
+    /** From the reader: send a {@link Receipt}. */
+    record Probe(int requestId) implements TunnelMessage {}
+
+    /** From the exit: the {@link Submit} or {@link Probe} arrived. */
+    record Receipt(int requestId) implements TunnelMessage {}
+
+    /** From the exit: the outcome of a {@link Submit}, which is a fetch result or a replica count. */
+    record Result(int requestId, Answer answer) implements TunnelMessage {}
+
+    default int getPaddedSizeBytes() {
+        boolean hasChunk = (this instanceof Submit submit && submit.operation() instanceof Operation.Insert)
+                || (this instanceof Result result && result.answer() instanceof FetchResult.Found);
+        return hasChunk ? LARGE_SIZE_BYTES : SMALL_SIZE_BYTES;
+    }
+}

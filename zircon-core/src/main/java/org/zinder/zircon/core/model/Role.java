@@ -1,0 +1,11 @@
+package org.zinder.zircon.core.model;
+
+/** What an invite permits. */
+public enum Role {
+    /** Routes, relays and stores. */
+    VOLUNTEER,
+    /** A volunteer that also holds the stamp key and may insert. */
+    PUBLISHER,
+    /** Opens outbound links only. Many people share one reader invite, so its id and color identify nobody. */
+    READER
+}

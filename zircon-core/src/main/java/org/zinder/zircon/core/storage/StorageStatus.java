@@ -1,0 +1,10 @@
+package org.zinder.zircon.core.storage;
+
+/**
+ * A snapshot of the storage protocols.
+ *
+ * @param synced whether the node has reconciled with its ring neighbors and may deny keys
+ * @param full whether the node narrowed its range for lack of space
+ */
+public record StorageStatus(
+        boolean synced, boolean full, long chunkCount, long usedBytes, long capacityBytes, long repairBacklogCount) {}

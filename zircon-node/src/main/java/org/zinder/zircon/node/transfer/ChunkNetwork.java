@@ -1,0 +1,32 @@
+package org.zinder.zircon.node.transfer;
+
+import java.util.concurrent.CompletableFuture;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+
+/** Thread-safe access to a node's {@link ChunkSession}s. Cancelling a returned future cancels its request. */
+public interface ChunkNetwork {
+    /** Opens a session for one file. */
+    Session openSession();
+
+    /** The session for single chunks that belong to no file. Closing it has no effect. */
+    Session getSharedSession();
+
+    /** Whether this node's invite permits inserts. */
+    boolean canInsert();
+
+    /** See {@link ChunkSession}. Futures complete on the node's thread, so dependent stages must not block. */
+    interface Session extends AutoCloseable {
+        CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency);
+
+        CompletableFuture<Boolean> insert(Chunk chunk);
+
+        CompletableFuture<Answer> countReplicas(ChunkKey key);
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.zinder</groupId>
+    <artifactId>zircon</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>zircon-testbed</artifactId>
+  <description>Simulator, link impairment, cluster launcher, load generator and checkers.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.zinder</groupId>
+      <artifactId>zircon-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>2.2.2</version>
+    </dependency>
+  </dependencies>
+</project>
