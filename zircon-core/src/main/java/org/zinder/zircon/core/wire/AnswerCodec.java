@@ -1,0 +1,55 @@
+package org.zinder.zircon.core.wire;
+
+import java.util.List;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Opaque;
+
+/** The format of answers. */
+final class AnswerCodec {
+    private static final int FOUND = 1;
+    private static final int NOT_FOUND = 2;
+    private static final int RETRY_LATER = 3;
+    private static final int REPLICA_COUNT = 4;
+    private static final int CONTACTS = 5;
+    private static final int TUNNEL_OPENED = 6;
+    private static final int STORAGE_ANSWER = 7;
+
+    /** A node lists its 32 ring neighbors and itself. */
+    private static final int MAX_CONTACT_COUNT = 40;
+
+    private AnswerCodec() {}
+
+    static WireWriter writeAnswer(WireWriter writer, Answer answer) {
+        return switch (answer) {
+            case FetchResult.Found(Chunk chunk) -> writer.writeByte(FOUND).writeChunk(chunk);
+            case FetchResult.NotFound() -> writer.writeByte(NOT_FOUND);
+            case FetchResult.RetryLater() -> writer.writeByte(RETRY_LATER);
+            case Answer.ReplicaCount(int count) ->
+                writer.writeByte(REPLICA_COUNT).writeByte(count);
+            case Answer.Contacts(List<Contact> contacts) ->
+                writer.writeByte(CONTACTS).writeList(contacts, WireWriter::writeContact);
+            case Answer.TunnelOpened(Opaque handshakeAnswer) ->
+                writer.writeByte(TUNNEL_OPENED).writeOpaque(handshakeAnswer);
+            case StorageAnswer storageAnswer ->
+                StorageCodec.writeAnswer(writer.writeByte(STORAGE_ANSWER), storageAnswer);
+        };
+    }
+
+    static Answer readAnswer(WireReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case FOUND -> new FetchResult.Found(reader.readChunk());
+            case NOT_FOUND -> FetchResult.NOT_FOUND;
+            case RETRY_LATER -> FetchResult.RETRY_LATER;
+            case REPLICA_COUNT -> new Answer.ReplicaCount(reader.readByte());
+            case CONTACTS -> new Answer.Contacts(reader.readList(MAX_CONTACT_COUNT, WireReader::readContact));
+            case TUNNEL_OPENED -> new Answer.TunnelOpened(reader.readOpaque());
+            case STORAGE_ANSWER -> StorageCodec.readAnswer(reader);
+            default -> throw WireReader.createTagError("answer", tag);
+        };
+    }
+}

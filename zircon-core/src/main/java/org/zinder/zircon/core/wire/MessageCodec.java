@@ -1,0 +1,97 @@
+package org.zinder.zircon.core.wire;
+
+import java.nio.ByteBuffer;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.StorageNotice;
+import org.zinder.zircon.core.model.Opaque;
+
+/** Converts link messages to and from bytes. Every variant starts with a one-byte tag. */
+public final class MessageCodec {
+    /** The size limit of an encoded message: a chunk in a tunnel frame, with room for headers. */
+    public static final int MAX_MESSAGE_BYTES = 34 * 1024;
+
+    private static final int REQUEST = 1;
+    private static final int ACCEPTED = 2;
+    private static final int RESPONSE = 3;
+    private static final int TUNNEL_FRAME = 4;
+    private static final int TUNNEL_CLOSE = 5;
+    private static final int PEER_STATUS = 6;
+    private static final int STORAGE_NOTICE = 7;
+
+    private MessageCodec() {}
+
+    public static byte[] encode(Message message) {
+        ByteBuffer buffer = ByteBuffer.allocate(getEncodedSize(message));
+        encode(message, buffer);
+        return buffer.array();
+    }
+
+    /** Writes {@link #getEncodedSize} bytes at the position of {@code buffer}. */
+    public static void encode(Message message, ByteBuffer buffer) {
+        writeMessage(new WireWriter(buffer), message);
+    }
+
+    public static int getEncodedSize(Message message) {
+        return writeMessage(new WireWriter(null), message).getSizeBytes();
+    }
+
+    /** Decodes all remaining bytes of {@code buffer} as one message, which keeps no reference to the buffer. */
+    public static Message decode(ByteBuffer buffer) {
+        WireReader reader = new WireReader(buffer);
+        Message message = readMessage(reader);
+        reader.requireEnd();
+        return message;
+    }
+
+    private static WireWriter writeMessage(WireWriter writer, Message message) {
+        return switch (message) {
+            case Message.Request(int requestId, Query query) ->
+                QueryCodec.writeQuery(writer.writeByte(REQUEST).writeInt(requestId), query);
+            case Message.Accepted(int requestId) -> writer.writeByte(ACCEPTED).writeInt(requestId);
+            case Message.Response(int requestId, Answer answer) ->
+                AnswerCodec.writeAnswer(writer.writeByte(RESPONSE).writeInt(requestId), answer);
+            case Message.TunnelFrame(int tunnelId, boolean towardExit, Opaque sealed) ->
+                writer.writeByte(TUNNEL_FRAME)
+                        .writeInt(tunnelId)
+                        .writeBoolean(towardExit)
+                        .writeOpaque(sealed);
+            case Message.TunnelClose(int tunnelId, boolean towardExit) ->
+                writer.writeByte(TUNNEL_CLOSE).writeInt(tunnelId).writeBoolean(towardExit);
+            case PeerStatus status ->
+                writer.writeByte(PEER_STATUS)
+                        .writeLong(status.incarnation())
+                        .writeEnum(status.interest())
+                        .writeEnum(status.reachability())
+                        .writeAddress(status.observedAddress())
+                        .writeInt(status.uplinkBytesPerSecond())
+                        .writeInt(status.networkSize())
+                        .writeInt(status.networkSizePeak());
+            case StorageNotice notice -> StorageCodec.writeNotice(writer.writeByte(STORAGE_NOTICE), notice);
+        };
+    }
+
+    private static Message readMessage(WireReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case REQUEST -> new Message.Request(reader.readInt(), QueryCodec.readQuery(reader));
+            case ACCEPTED -> new Message.Accepted(reader.readInt());
+            case RESPONSE -> new Message.Response(reader.readInt(), AnswerCodec.readAnswer(reader));
+            case TUNNEL_FRAME -> new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaque());
+            case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
+            case PEER_STATUS ->
+                new PeerStatus(
+                        reader.readLong(),
+                        reader.readEnum(PeerStatus.Interest.values()),
+                        reader.readEnum(PeerStatus.Reachability.values()),
+                        reader.readAddress(),
+                        reader.readNonNegativeInt(),
+                        reader.readNonNegativeInt(),
+                        reader.readNonNegativeInt());
+            case STORAGE_NOTICE -> StorageCodec.readNotice(reader);
+            default -> throw WireReader.createTagError("message", tag);
+        };
+    }
+}

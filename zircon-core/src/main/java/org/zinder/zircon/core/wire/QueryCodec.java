@@ -1,0 +1,71 @@
+package org.zinder.zircon.core.wire;
+
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.StampedChunk;
+
+/** The format of queries and of the operations that they route. */
+final class QueryCodec {
+    private static final int ROUTE = 1;
+    private static final int LIST_NEIGHBORS = 2;
+    private static final int OPEN_TUNNEL = 3;
+    private static final int STORAGE_QUERY = 4;
+
+    private static final int FETCH = 1;
+    private static final int INSERT = 2;
+    private static final int COUNT_REPLICAS = 3;
+    private static final int LOOKUP = 4;
+
+    private QueryCodec() {}
+
+    static WireWriter writeQuery(WireWriter writer, Query query) {
+        return switch (query) {
+            case Query.Route(Operation operation, ColorSet allowedColors, int hopLimit) ->
+                writeOperation(writer.writeByte(ROUTE), operation)
+                        .writeByte(allowedColors.bits())
+                        .writeByte(hopLimit);
+            case Query.ListNeighbors() -> writer.writeByte(LIST_NEIGHBORS);
+            case Query.OpenTunnel(Query.TunnelPosition position, Opaque offer) ->
+                writer.writeByte(OPEN_TUNNEL).writeEnum(position).writeOpaque(offer);
+            case StorageQuery storageQuery -> StorageCodec.writeQuery(writer.writeByte(STORAGE_QUERY), storageQuery);
+        };
+    }
+
+    static Query readQuery(WireReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case ROUTE -> new Query.Route(readOperation(reader), reader.readColorSet(), reader.readByte());
+            case LIST_NEIGHBORS -> new Query.ListNeighbors();
+            case OPEN_TUNNEL ->
+                new Query.OpenTunnel(reader.readEnum(Query.TunnelPosition.values()), reader.readOpaque());
+            case STORAGE_QUERY -> StorageCodec.readQuery(reader);
+            default -> throw WireReader.createTagError("query", tag);
+        };
+    }
+
+    static WireWriter writeOperation(WireWriter writer, Operation operation) {
+        return switch (operation) {
+            case Operation.Fetch(ChunkKey key) -> writer.writeByte(FETCH).writeKey(key);
+            case Operation.Insert(StampedChunk stampedChunk) ->
+                writer.writeByte(INSERT).writeStampedChunk(stampedChunk);
+            case Operation.CountReplicas(ChunkKey key, ColorSet polledColors) ->
+                writer.writeByte(COUNT_REPLICAS).writeKey(key).writeByte(polledColors.bits());
+            case Operation.Lookup(long location) -> writer.writeByte(LOOKUP).writeLong(location);
+        };
+    }
+
+    static Operation readOperation(WireReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case FETCH -> new Operation.Fetch(reader.readKey());
+            case INSERT -> new Operation.Insert(reader.readStampedChunk());
+            case COUNT_REPLICAS -> new Operation.CountReplicas(reader.readKey(), reader.readColorSet());
+            case LOOKUP -> new Operation.Lookup(reader.readLong());
+            default -> throw WireReader.createTagError("operation", tag);
+        };
+    }
+}

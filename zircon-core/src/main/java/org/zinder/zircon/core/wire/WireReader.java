@@ -1,0 +1,144 @@
+package org.zinder.zircon.core.wire;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.StampedChunk;
+
+/** Reads what {@link WireWriter} writes, and throws {@link MalformedMessageException} on anything else. */
+final class WireReader {
+    private final ByteBuffer buffer;
+
+    WireReader(ByteBuffer buffer) {
+        this.buffer = buffer;
+    }
+
+    static MalformedMessageException createTagError(String typeName, int tag) {
+        return new MalformedMessageException("unknown " + typeName + " tag " + tag);
+    }
+
+    int readByte() {
+        return Byte.toUnsignedInt(require(Byte.BYTES).get());
+    }
+
+    int readShort() {
+        return Short.toUnsignedInt(require(Short.BYTES).getShort());
+    }
+
+    int readInt() {
+        return require(Integer.BYTES).getInt();
+    }
+
+    int readNonNegativeInt() {
+        int value = readInt();
+        if (value < 0) {
+            throw new MalformedMessageException("expected a non-negative integer, got " + value);
+        }
+        return value;
+    }
+
+    long readLong() {
+        return require(Long.BYTES).getLong();
+    }
+
+    boolean readBoolean() {
+        return readIndex(2) == 1;
+    }
+
+    <E> E readEnum(E[] values) {
+        return values[readIndex(values.length)];
+    }
+
+    ColorSet readColorSet() {
+        return new ColorSet(readIndex(1 << Color.COUNT));
+    }
+
+    ChunkKey readKey() {
+        return ChunkKey.read(require(ChunkKey.SIZE_BYTES));
+    }
+
+    Chunk readChunk() {
+        return Chunk.of(readBytes(Chunk.SIZE_BYTES));
+    }
+
+    Opaque readOpaque() {
+        return Opaque.of(readBytes(readShort()));
+    }
+
+    StampedChunk readStampedChunk() {
+        Opaque stamp = readOpaque();
+        if (stamp.getSizeBytes() != StampedChunk.STAMP_SIZE_BYTES) {
+            throw new MalformedMessageException("a stamp has 64 bytes, got " + stamp.getSizeBytes());
+        }
+        return new StampedChunk(readChunk(), stamp);
+    }
+
+    InetSocketAddress readAddress() {
+        byte[] address = readBytes(readByte());
+        try {
+            return new InetSocketAddress(InetAddress.getByAddress(address), readShort());
+        } catch (UnknownHostException e) {
+            throw new MalformedMessageException("an IP address has 4 or 16 bytes, got " + address.length);
+        }
+    }
+
+    NodeId readNodeId() {
+        return new NodeId(readLong(), readLong());
+    }
+
+    Contact readContact() {
+        return new Contact(readNodeId(), readEnum(Color.values()), readAddress(), readNonNegativeInt(), readBoolean());
+    }
+
+    <T> List<T> readList(int maxCount, Function<WireReader, T> elementReader) {
+        int count = readShort();
+        if (count > maxCount) {
+            throw new MalformedMessageException("list has " + count + " elements, the limit is " + maxCount);
+        }
+        List<T> elements = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            elements.add(elementReader.apply(this));
+        }
+        return List.copyOf(elements);
+    }
+
+    void requireEnd() {
+        if (buffer.hasRemaining()) {
+            throw new MalformedMessageException(buffer.remaining() + " bytes follow the message");
+        }
+    }
+
+    private int readIndex(int bound) {
+        int index = readByte();
+        if (index >= bound) {
+            throw new MalformedMessageException("expected a value below " + bound + ", got " + index);
+        }
+        return index;
+    }
+
+    private byte[] readBytes(int count) {
+        require(count);
+        byte[] bytes = new byte[count];
+        buffer.get(bytes);
+        return bytes;
+    }
+
+    private ByteBuffer require(int byteCount) {
+        if (buffer.remaining() < byteCount) {
+            throw new MalformedMessageException(
+                    "field needs " + byteCount + " bytes, " + buffer.remaining() + " remain");
+        }
+        return buffer;
+    }
+}
