@@ -1,0 +1,38 @@
+package org.zinder.zircon.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.config.DataDirectory;
+import picocli.CommandLine.Option;
+
+/** The {@code --data-dir} mixin, which selects the local node. */
+public final class DataDirectoryOption {
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            description = "The local node's data directory. Default: $ZIRCON_DATA_DIR, else 'zircon' in the user's"
+                    + " application data directory.")
+    @Nullable
+    Path path;
+
+    public Path getPath() {
+        return path != null ? path : DataDirectory.getDefaultPath();
+    }
+
+    /** Returns the API of the node that runs on the directory, or empty if none runs. */
+    public Optional<ApiEndpoint> findEndpoint() throws IOException {
+        return new DataDirectory(getPath()).findEndpoint();
+    }
+
+    /** Like {@link #findEndpoint}, but fails the command if no node runs. */
+    public ApiEndpoint requireEndpoint() throws IOException {
+        return findEndpoint()
+                .orElseThrow(() -> new CommandException(
+                        ExitCode.FAILURE,
+                        "no node is running on data directory " + getPath()
+                                + "; start one with 'zircon node', or select another with --data-dir"));
+    }
+}

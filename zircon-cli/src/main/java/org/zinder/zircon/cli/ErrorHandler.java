@@ -1,0 +1,81 @@
+package org.zinder.zircon.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.IExecutionExceptionHandler;
+import picocli.CommandLine.IParameterExceptionHandler;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Converts an exception to one line on stderr and an exit code. {@code ZIRCON_DEBUG=1} adds the stack trace. */
+final class ErrorHandler implements IParameterExceptionHandler, IExecutionExceptionHandler {
+    @Override
+    public int handleParseException(ParameterException exception, String[] arguments) {
+        CommandLine command = exception.getCommandLine();
+        List<String> suggestions =
+                exception instanceof UnmatchedArgumentException unmatched ? unmatched.getSuggestions() : List.of();
+        String hint = suggestions.isEmpty()
+                ? "see '" + command.getCommandSpec().qualifiedName() + " --help'"
+                : "did you mean '" + suggestions.getFirst() + "'?";
+        printLine(command, exception.getMessage() + " (" + hint + ")");
+        return ExitCode.BAD_INPUT.getValue();
+    }
+
+    @Override
+    public int handleExecutionException(Exception exception, CommandLine command, ParseResult parseResult) {
+        CommandException failure = classifyException(exception);
+        printLine(command, getMessage(failure));
+        if (System.getenv("ZIRCON_DEBUG") != null) {
+            exception.printStackTrace(command.getErr());
+        }
+        return failure.getExitCode().getValue();
+    }
+
+    private static CommandException classifyException(Throwable exception) {
+        boolean isWrapper = exception instanceof UncheckedIOException
+                || exception instanceof CompletionException
+                || exception instanceof ExecutionException;
+        Throwable cause = exception.getCause();
+        if (isWrapper && cause != null) {
+            return classifyException(cause);
+        }
+        return switch (exception) {
+            case CommandException failure -> failure;
+            case NoSuchFileException failure -> describeBadPath(failure, "no such file or directory");
+            case AccessDeniedException failure -> describeBadPath(failure, "permission denied");
+            case NotDirectoryException failure -> describeBadPath(failure, "not a directory");
+            case FileAlreadyExistsException failure -> describeBadPath(failure, "already exists");
+            case IllegalArgumentException failure -> new CommandException(ExitCode.BAD_INPUT, getMessage(failure));
+            case IOException failure -> new CommandException(ExitCode.FAILURE, getMessage(failure));
+            default ->
+                new CommandException(
+                        ExitCode.FAILURE, "internal error: " + exception + " (ZIRCON_DEBUG=1 prints the stack trace)");
+        };
+    }
+
+    private static CommandException describeBadPath(FileSystemException exception, String defaultReason) {
+        String reason = Objects.requireNonNullElse(exception.getReason(), defaultReason);
+        return new CommandException(ExitCode.BAD_INPUT, exception.getFile() + ": " + reason);
+    }
+
+    private static String getMessage(Throwable exception) {
+        return Objects.requireNonNullElse(exception.getMessage(), exception.toString());
+    }
+
+    /** Control characters are replaced, so that text from a file or a peer cannot add lines or escape sequences. */
+    private static void printLine(CommandLine command, String message) {
+        command.getErr().println("zircon: " + message.replaceAll("\\p{Cc}+", " "));
+        command.getErr().flush();
+    }
+}

@@ -1,0 +1,82 @@
+package org.zinder.zircon.cli;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The root command. */
+@Command(
+        name = "zircon",
+        description = "Publishes and reads files on an anonymous content network.",
+        synopsisSubcommandLabel = "COMMAND",
+        versionProvider = ZirconCommand.VersionProvider.class,
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {"0:success", "1:any other failure", "2:bad usage or input", "3:not found", "75:retry later"})
+public final class ZirconCommand {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help and exit.")
+    boolean helpRequested;
+
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Print the version and exit.")
+    boolean versionRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine(arguments).execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
+    }
+
+    /**
+     * Builds the parser for {@code arguments}. Building a subcommand's model is slow, so only the one that {@code
+     * arguments} names is added; if it names none, all are.
+     */
+    static CommandLine createCommandLine(String... arguments) {
+        Map<String, Class<?>> subcommands = listSubcommands();
+        if (arguments.length > 0 && subcommands.containsKey(arguments[0])) {
+            subcommands.keySet().removeIf(name -> !name.equals(arguments[0]));
+        }
+        CommandLine root = new CommandLine(new ZirconCommand());
+        subcommands.forEach(root::addSubcommand);
+        ErrorHandler errorHandler = new ErrorHandler();
+        return root.setParameterExceptionHandler(errorHandler)
+                .setExecutionExceptionHandler(errorHandler)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(100);
+    }
+
+    /** In the order of the help text. */
+    private static SequencedMap<String, Class<?>> listSubcommands() {
+        SequencedMap<String, Class<?>> subcommands = new LinkedHashMap<>();
+        // Reading and publishing.
+
+        // Running a node or a network.
+
+        // Test clusters.
+
+        // Simulation.
+
+        // Shell integration.
+        subcommands.put("completion", CompletionCommand.class);
+        return subcommands;
+    }
+
+    /** Reads the version from the manifest of the executable JAR. */
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = ZirconCommand.class.getPackage().getImplementationVersion();
+            return new String[] {"zircon " + Objects.requireNonNullElse(version, "(development build)")};
+        }
+    }
+}

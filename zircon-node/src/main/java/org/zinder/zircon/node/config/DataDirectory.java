@@ -1,0 +1,78 @@
+package org.zinder.zircon.node.config;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The layout of a node's data directory, as described in {@code docs/formats/data-directory.md}. */
+public record DataDirectory(Path path) {
+    /** {@code $ZIRCON_DATA_DIR}, else {@code zircon} in the platform's directory for application data. */
+    public static Path getDefaultPath() {
+        return findPathVariable("ZIRCON_DATA_DIR")
+                .orElseGet(() -> getApplicationDataPath().resolve("zircon"));
+    }
+
+    private static Path getApplicationDataPath() {
+        Path home = findPathVariable("HOME").orElseGet(() -> Path.of(System.getProperty("user.home")));
+        String system = System.getProperty("os.name");
+        if (system.startsWith("Windows")) {
+            return findPathVariable("LOCALAPPDATA").orElse(home);
+        }
+        if (system.startsWith("Mac")) {
+            return home.resolve("Library", "Application Support");
+        }
+        return findPathVariable("XDG_DATA_HOME").orElse(home.resolve(".local", "share"));
+    }
+
+    private static Optional<Path> findPathVariable(String name) {
+        return Optional.ofNullable(System.getenv(name))
+                .filter(value -> !value.isEmpty())
+                .map(Path::of);
+    }
+
+    /** Returns the API of the node that runs on this directory, or empty if none runs or it is still starting. */
+    public Optional<ApiEndpoint> findEndpoint() throws IOException {
+        // After a crash another program may listen on the recorded port, and it must not receive the token.
+        if (!DirectoryLock.isHeld(path)) {
+            return Optional.empty();
+        }
+        try {
+            URI url = URI.create(Files.readString(getApiUrlFile()).strip());
+            return Optional.of(
+                    new ApiEndpoint(url, Files.readString(getApiTokenFile()).strip()));
+        } catch (NoSuchFileException stillStarting) {
+            return Optional.empty();
+        }
+    }
+
+    public Path getConfigFile() {
+        return path.resolve("config.toml");
+    }
+
+    public Path getInviteFile() {
+        return path.resolve("invite");
+    }
+
+    public Path getStateFile() {
+        return path.resolve("state.json");
+    }
+
+    public Path getChunkStoreFile() {
+        return path.resolve("chunks.db");
+    }
+
+    Path getVersionFile() {
+        return path.resolve("format-version");
+    }
+
+    Path getApiUrlFile() {
+        return path.resolve("api-url");
+    }
+
+    Path getApiTokenFile() {
+        return path.resolve("api-token");
+    }
+}

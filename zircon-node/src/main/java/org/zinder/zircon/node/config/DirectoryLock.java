@@ -1,0 +1,76 @@
+package org.zinder.zircon.node.config;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Exclusive ownership of a directory, which the operating system releases when the process dies. Owners compete for one
+ * byte of the lock file and probes test another, so a probe never makes a starting node fail.
+ */
+final class DirectoryLock implements Closeable {
+    static final String FILE_NAME = "lock";
+    private static final long OWNER_OFFSET = 0;
+    private static final long PROBE_OFFSET = 1;
+
+    /** Closing any descriptor of a file drops the process's POSIX locks on it, so a held file is never opened again. */
+    private static final Set<Path> heldFiles = new HashSet<>();
+
+    private final Path file;
+    private final FileChannel channel;
+
+    private DirectoryLock(Path file, FileChannel channel) {
+        this.file = file;
+        this.channel = channel;
+    }
+
+    static DirectoryLock acquire(Path directory) throws IOException {
+        Path file = directory.toRealPath().resolve(FILE_NAME);
+        synchronized (heldFiles) {
+            if (!heldFiles.contains(file)) {
+                FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+                if (channel.tryLock(OWNER_OFFSET, 1, false) != null) {
+                    channel.lock(PROBE_OFFSET, 1, false);
+                    heldFiles.add(file);
+                    return new DirectoryLock(file, channel);
+                }
+                channel.close();
+            }
+        }
+        throw new IOException("data directory " + directory
+                + " is locked by another running node; stop that node or choose another --data-dir");
+    }
+
+    static boolean isHeld(Path directory) throws IOException {
+        if (!Files.exists(directory.resolve(FILE_NAME))) {
+            return false;
+        }
+        Path file = directory.toRealPath().resolve(FILE_NAME);
+        synchronized (heldFiles) {
+            if (heldFiles.contains(file)) {
+                return true;
+            }
+            try (FileChannel channel = FileChannel.open(file, READ)) {
+                return channel.tryLock(PROBE_OFFSET, 1, true) == null;
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        synchronized (heldFiles) {
+            if (channel.isOpen()) {
+                channel.close();
+                heldFiles.remove(file);
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package org.zinder.zircon.node.config;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one node. Port 0 in either address selects a free port.
+ *
+ * @param inviteFile copied into {@code dataDirectory} on the first start; null to use that copy
+ * @param listenAddress the UDP address for links to other nodes
+ * @param apiAddress the TCP address of the HTTP API, on loopback
+ * @param storageBytes the disk quota for chunks, which a reader ignores
+ */
+public record NodeConfig(
+        Path dataDirectory,
+        @Nullable Path inviteFile,
+        InetSocketAddress listenAddress,
+        InetSocketAddress apiAddress,
+        long storageBytes,
+        int uploadBytesPerSecond) {
+
+    public static final long DEFAULT_STORAGE_BYTES = 20_000_000_000L;
+    public static final int DEFAULT_UPLOAD_BYTES_PER_SECOND = 2_000_000;
+
+    public NodeConfig {
+        if (apiAddress.isUnresolved() || !apiAddress.getAddress().isLoopbackAddress()) {
+            throw new ConfigException("the API address must be a loopback address such as 127.0.0.1, but it is "
+                    + apiAddress.getHostString());
+        }
+    }
+
+    /** Settings with free ports, for a node that lives as long as one command. */
+    public static NodeConfig createEphemeral(Path dataDirectory, @Nullable Path inviteFile) {
+        return new NodeConfig(
+                dataDirectory,
+                inviteFile,
+                new InetSocketAddress(0),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                DEFAULT_STORAGE_BYTES,
+                DEFAULT_UPLOAD_BYTES_PER_SECOND);
+    }
+}

@@ -1,0 +1,47 @@
+package org.zinder.zircon.node.runtime;
+
+import java.util.List;
+import java.util.Map;
+import org.zinder.zircon.core.NodeStatus;
+import org.zinder.zircon.core.storage.StorageStatus;
+
+/**
+ * The body of {@code GET /v1/status}. It contains no key and no peer ({@code no-traces}).
+ *
+ * @param ready whether the node can fetch and, if it is a publisher, insert
+ * @param role {@code volunteer}, {@code publisher} or {@code reader}
+ * @param reachability {@code direct}, {@code hole_punch} or {@code none}
+ * @param networkSize the estimated number of ring nodes
+ * @param counters monotonic event counts by snake_case name
+ */
+public record StatusReport(
+        boolean ready,
+        String role,
+        String reachability,
+        long uptimeSeconds,
+        List<Problem> problems,
+        NodeStatus.Links links,
+        int tunnelCount,
+        int networkSize,
+        boolean networkIntact,
+        StorageStatus storage,
+        Bandwidth bandwidth,
+        Map<String, Long> counters) {
+
+    /**
+     * A condition that the operator should know about.
+     *
+     * @param code a stable snake_case identifier
+     * @param severity {@code info}, {@code warning} or {@code error}
+     * @param message the cause and the fix
+     */
+    public record Problem(String code, String severity, String message) {}
+
+    /** UDP payload bytes. The totals are since the start, and the rates cover the last few seconds. */
+    public record Bandwidth(
+            long sentBytes,
+            long receivedBytes,
+            long sentBytesPerSecond,
+            long receivedBytesPerSecond,
+            long uploadLimitBytesPerSecond) {}
+}
