@@ -1,0 +1,67 @@
+package org.zinder.zircon.node.identity;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The files of an authority. Every change holds a file lock, so concurrent commands never share an index. */
+final class AuthorityDirectory implements InviteCounter {
+    private static final String COUNT_FILE_NAME = "invite-count";
+    private static final String LOCK_FILE_NAME = "authority.lock";
+
+    /** A file lock excludes other processes only: a second attempt by this JVM would throw instead of waiting. */
+    private static final Object PROCESS_LOCK = new Object();
+
+    private final Path directory;
+
+    AuthorityDirectory(Path directory) {
+        this.directory = directory;
+    }
+
+    void initialize(byte[] keyFileContents) throws IOException {
+        PrivateFiles.createDirectories(directory);
+        Path keyFile = directory.resolve(Authority.KEY_FILE_NAME);
+        synchronized (PROCESS_LOCK) {
+            try (FileChannel channel = openLockFile()) {
+                channel.lock();
+                if (Files.exists(keyFile)) {
+                    throw new InvalidIdentityException(directory + " already holds a network; use another directory");
+                }
+                PrivateFiles.replace(keyFile, keyFileContents);
+            }
+        }
+    }
+
+    @Override
+    public long reserve(int count) {
+        Path countFile = directory.resolve(COUNT_FILE_NAME);
+        synchronized (PROCESS_LOCK) {
+            try (FileChannel channel = openLockFile()) {
+                channel.lock();
+                long firstIndex = Files.exists(countFile) ? readCount(countFile) : 0;
+                PrivateFiles.replace(countFile, ((firstIndex + count) + "\n").getBytes(ISO_8859_1));
+                return firstIndex;
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot update " + countFile, e);
+            }
+        }
+    }
+
+    private FileChannel openLockFile() throws IOException {
+        return PrivateFiles.openForWriting(directory.resolve(LOCK_FILE_NAME));
+    }
+
+    private static long readCount(Path countFile) throws IOException {
+        try {
+            return Long.parseUnsignedLong(
+                    Files.readString(countFile, ISO_8859_1).strip());
+        } catch (NumberFormatException e) {
+            throw new InvalidIdentityException(
+                    countFile + " does not hold a count; delete it to restart the color sequence", e);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package org.zinder.zircon.node.identity;
+
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Role;
+
+/** The keys with which one member proves its identity and verifies others. Immutable and safe for any thread. */
+public final class Credentials {
+    /** The DER size of every member certificate. */
+    public static final int CERTIFICATE_SIZE_BYTES = Certificates.MEMBER_SIZE_BYTES;
+
+    private final Network network;
+    private final byte[] certificate;
+    private final SigningKey signingKey;
+    private final @Nullable SigningKey stampSigningKey;
+    private final Member member;
+
+    Credentials(
+            Network network, byte[] certificate, Member member, SigningKey signingKey, @Nullable SigningKey stampKey) {
+        this.network = network;
+        this.certificate = certificate;
+        this.member = member;
+        this.signingKey = signingKey;
+        this.stampSigningKey = stampKey;
+    }
+
+    /** Builds credentials from untrusted parts, which must belong together. */
+    static Credentials validate(
+            Network network, byte[] certificate, SigningKey signingKey, @Nullable SigningKey stampKey) {
+        CertifiedKey certified;
+        try {
+            certified = Certificates.verifyMember(certificate, network.getAuthorityKey());
+        } catch (CertificateException e) {
+            throw new InvalidIdentityException("the invite is invalid: " + e.getMessage(), e);
+        }
+        if (!isPair(signingKey, certified.key())) {
+            throw new InvalidIdentityException("the invite's private key does not match its certificate");
+        }
+        boolean isPublisher = certified.member().role() == Role.PUBLISHER;
+        if (stampKey == null ? isPublisher : !isPublisher || !isPair(stampKey, network.getStampKey())) {
+            throw new InvalidIdentityException("the invite's stamp key does not match its role or its network");
+        }
+        return new Credentials(network, certificate, certified.member(), signingKey, stampKey);
+    }
+
+    public Member getMember() {
+        return member;
+    }
+
+    public X509Certificate getCertificate() {
+        return Certificates.toJdkCertificate(certificate);
+    }
+
+    public byte[] getEncodedCertificate() {
+        return certificate.clone();
+    }
+
+    /** The Ed25519 key of {@link #getCertificate}, for TLS. Its algorithm name is {@code EdDSA}. */
+    public PrivateKey getPrivateKey() {
+        return signingKey.toJdkKey();
+    }
+
+    /** The same key as {@link #getPrivateKey}. Every other use than TLS must prefix its messages with a domain. */
+    public SigningKey getSigningKey() {
+        return signingKey;
+    }
+
+    public X509Certificate getAuthorityCertificate() {
+        return Certificates.toJdkCertificate(network.getAuthorityCertificate());
+    }
+
+    /** The 32 random bytes that all members of this network share and no other host knows. */
+    public byte[] getAdmissionSecret() {
+        return network.getAdmissionSecret().clone();
+    }
+
+    public VerifyingKey getStampVerifyingKey() {
+        return network.getStampKey();
+    }
+
+    /** Present for a {@link Role#PUBLISHER} only. */
+    public Optional<SigningKey> getStampSigningKey() {
+        return Optional.ofNullable(stampSigningKey);
+    }
+
+    /** Checks that this network's authority signed {@code peerCertificate}. Validity dates are ignored. */
+    public Member verify(X509Certificate peerCertificate) throws CertificateException {
+        return verifyEncoded(peerCertificate.getEncoded()).member();
+    }
+
+    /** Like {@link #verify}, for a certificate in DER. */
+    public CertifiedKey verifyEncoded(byte[] peerCertificate) throws CertificateException {
+        return Certificates.verifyMember(peerCertificate, network.getAuthorityKey());
+    }
+
+    Network getNetwork() {
+        return network;
+    }
+
+    private static boolean isPair(SigningKey privateKey, VerifyingKey publicKey) {
+        return Arrays.equals(privateKey.getVerifyingKey().encode(), publicKey.encode());
+    }
+}

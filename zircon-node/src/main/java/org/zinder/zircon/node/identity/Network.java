@@ -1,0 +1,54 @@
+package org.zinder.zircon.node.identity;
+
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+
+/** The key material that all invites of one network have in common. */
+final class Network {
+    private static final int ADMISSION_SECRET_SIZE_BYTES = 32;
+
+    private final byte[] authorityCertificate;
+    private final VerifyingKey authorityKey;
+    private final VerifyingKey stampKey;
+    private final byte[] admissionSecret;
+
+    private Network(byte[] authorityCertificate, VerifyingKey stampKey, byte[] admissionSecret) {
+        this.authorityCertificate = authorityCertificate;
+        this.authorityKey = Certificates.readKey(authorityCertificate);
+        this.stampKey = stampKey;
+        this.admissionSecret = admissionSecret;
+    }
+
+    static Network create(SigningKey authorityKey, SigningKey stampKey) {
+        byte[] admissionSecret = new byte[ADMISSION_SECRET_SIZE_BYTES];
+        new SecureRandom().nextBytes(admissionSecret);
+        return new Network(Certificates.issueAuthority(authorityKey), stampKey.getVerifyingKey(), admissionSecret);
+    }
+
+    static Network read(ByteBuffer buffer) {
+        return new Network(
+                Fields.readBytes(buffer, Certificates.AUTHORITY_SIZE_BYTES),
+                VerifyingKey.read(buffer),
+                Fields.readBytes(buffer, ADMISSION_SECRET_SIZE_BYTES));
+    }
+
+    void write(ByteBuffer buffer) {
+        buffer.put(authorityCertificate).put(stampKey.encode()).put(admissionSecret);
+    }
+
+    byte[] getAuthorityCertificate() {
+        return authorityCertificate;
+    }
+
+    VerifyingKey getAuthorityKey() {
+        return authorityKey;
+    }
+
+    VerifyingKey getStampKey() {
+        return stampKey;
+    }
+
+    byte[] getAdmissionSecret() {
+        return admissionSecret;
+    }
+}

@@ -1,0 +1,80 @@
+package org.zinder.zircon.node.identity;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Creates files and directories that only their owner can access, from their first instant. Without POSIX permissions
+ * (on Windows) they inherit the access control list of their parent.
+ */
+public final class PrivateFiles {
+    private PrivateFiles() {}
+
+    /** Creates {@code directory} and its missing parents durably. Existing directories keep their permissions. */
+    public static void createDirectories(Path directory) throws IOException {
+        Path absolute = directory.toAbsolutePath();
+        Path parent = absolute.getParent();
+        if (parent == null || Files.isDirectory(absolute)) {
+            return;
+        }
+        createDirectories(parent);
+        Files.createDirectories(absolute, getAttributes(absolute, "rwx------"));
+        syncDirectory(parent);
+    }
+
+    /** Opens {@code file} without truncating it, and creates it if it is missing. */
+    public static FileChannel openForWriting(Path file) throws IOException {
+        return FileChannel.open(
+                file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), getAttributes(file, "rw-------"));
+    }
+
+    /** Replaces {@code file}, so that after a crash or a power loss it holds either its old or its new contents. */
+    public static void replace(Path file, byte[] contents) throws IOException {
+        Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        Path temporary = Files.createTempFile(directory, ".", ".tmp", getAttributes(file, "rw-------"));
+        try {
+            try (FileChannel channel = openForWriting(temporary)) {
+                ByteBuffer buffer = ByteBuffer.wrap(contents);
+                while (buffer.hasRemaining()) {
+                    channel.write(buffer);
+                }
+                channel.force(true);
+            }
+            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+        syncDirectory(directory);
+    }
+
+    /** Makes the creation, renaming and deletion of files in {@code directory} durable. */
+    public static void syncDirectory(Path directory) throws IOException {
+        // Windows cannot open a directory as a channel.
+        if (isPosix(directory)) {
+            try (FileChannel channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
+        }
+    }
+
+    private static FileAttribute<?>[] getAttributes(Path path, String permissions) {
+        return isPosix(path)
+                ? new FileAttribute<?>[] {
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions))
+                }
+                : new FileAttribute<?>[0];
+    }
+
+    private static boolean isPosix(Path path) {
+        return path.getFileSystem().supportedFileAttributeViews().contains("posix");
+    }
+}

@@ -1,0 +1,55 @@
+package org.zinder.zircon.node.identity;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.EdECPrivateKeySpec;
+import java.security.spec.NamedParameterSpec;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+
+/** An Ed25519 private key. Bouncy Castle signs 16 times faster than the JDK (journal/cryptography.md). */
+public final class SigningKey {
+    public static final int SIGNATURE_SIZE_BYTES = Ed25519.SIGNATURE_SIZE;
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Ed25519PrivateKeyParameters key;
+
+    private SigningKey(Ed25519PrivateKeyParameters key) {
+        this.key = key;
+    }
+
+    static SigningKey generate() {
+        return new SigningKey(new Ed25519PrivateKeyParameters(RANDOM));
+    }
+
+    static SigningKey read(ByteBuffer buffer) {
+        return new SigningKey(new Ed25519PrivateKeyParameters(Fields.readBytes(buffer, Ed25519.SECRET_KEY_SIZE)));
+    }
+
+    void write(ByteBuffer buffer) {
+        buffer.put(key.getEncoded());
+    }
+
+    public byte[] sign(byte[] message) {
+        byte[] signature = new byte[SIGNATURE_SIZE_BYTES];
+        key.sign(Ed25519.Algorithm.Ed25519, null, message, 0, message.length, signature, 0);
+        return signature;
+    }
+
+    public VerifyingKey getVerifyingKey() {
+        return new VerifyingKey(key.generatePublicKey());
+    }
+
+    PrivateKey toJdkKey() {
+        try {
+            return KeyFactory.getInstance("Ed25519")
+                    .generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, key.getEncoded()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK does not provide Ed25519", e);
+        }
+    }
+}
