@@ -1,0 +1,162 @@
+package org.zinder.zircon.node.http.server;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes one connection's requests, in order, from the event loop to a virtual thread. */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    /** Reading from the socket pauses while this many parts wait for the handler. */
+    private static final int MAX_QUEUED_PART_COUNT = 8;
+
+    /** How long a client may send or accept nothing. A paused player reconnects with a Range header. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    /** How long input is discarded after the last response, so that a TCP reset does not destroy that response. */
+    private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(5);
+
+    private final SocketChannel channel;
+    private final Handler handler;
+    private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
+    private final Thread thread;
+
+    sealed interface Part {}
+
+    private record Head(HttpRequest request) implements Part {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
+    record Body(byte[] bytes, boolean last, boolean malformed) implements Part {}
+
+    Connection(SocketChannel channel, Handler handler) {
+        this.channel = channel;
+        this.handler = handler;
+        this.thread = Thread.ofVirtual().unstarted(this::serveRequests);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        thread.start();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        thread.interrupt();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        var _ = context.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (message instanceof HttpRequest request) {
+            parts.add(new Head(request));
+        }
+        if (message instanceof HttpContent content) {
+            byte[] bytes = ByteBufUtil.getBytes(content.content());
+            boolean malformed = content.decoderResult().isFailure();
+            parts.add(new Body(bytes, content instanceof LastHttpContent, malformed));
+        }
+        updateAutoRead();
+    }
+
+    private synchronized void updateAutoRead() {
+        channel.config().setAutoRead(parts.size() < MAX_QUEUED_PART_COUNT);
+    }
+
+    private void serveRequests() {
+        try {
+            while (takePart(IDLE_TIMEOUT) instanceof Head(HttpRequest request)) {
+                Exchange exchange = new Exchange(this, request);
+                runHandler(exchange);
+                if (!exchange.finishResponse()) {
+                    discardInput();
+                    return;
+                }
+            }
+        } catch (IOException | InterruptedException _) {
+            // The client left, or the response failed in mid-body. Closing the socket reports the latter.
+        } finally {
+            var _ = channel.close();
+        }
+    }
+
+    private void runHandler(Exchange exchange) throws IOException, InterruptedException {
+        try {
+            handler.handle(exchange);
+        } catch (Problem problem) {
+            exchange.sendProblem(problem);
+        } catch (RuntimeException e) {
+            // A library's exception message may quote a link or a file name, so only its type and stack are logged.
+            LOG.error("HTTP handler failed with {} at {}", e.getClass().getName(), e.getStackTrace());
+            exchange.sendProblem(new Problem(HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the node's log"));
+        }
+    }
+
+    private void discardInput() throws IOException {
+        var _ = channel.shutdownOutput();
+        long deadlineNanos = System.nanoTime() + LINGER_TIMEOUT.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+            takePart(LINGER_TIMEOUT);
+        }
+    }
+
+    Body takeBodyPart() throws IOException {
+        if (takePart(IDLE_TIMEOUT) instanceof Body body && !body.malformed()) {
+            return body;
+        }
+        throw Problem.badRequest("the request body has malformed chunked framing");
+    }
+
+    private Part takePart(Duration timeout) throws IOException {
+        try {
+            Part part = parts.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            if (part == null) {
+                throw new SocketTimeoutException("the client sent nothing for " + timeout);
+            }
+            updateAutoRead();
+            return part;
+        } catch (InterruptedException _) {
+            throw restoreInterrupt();
+        }
+    }
+
+    /** Sends {@code message}. Blocks while the write buffer is full, or with {@code drain} until it is empty. */
+    void write(HttpObject message, boolean drain) throws IOException {
+        ChannelFuture written = channel.writeAndFlush(message);
+        if (!drain && channel.isWritable()) {
+            return;
+        }
+        try {
+            if (!written.await(IDLE_TIMEOUT.toMillis()) || !written.isSuccess()) {
+                throw new IOException("the client stopped reading");
+            }
+        } catch (InterruptedException _) {
+            throw restoreInterrupt();
+        }
+    }
+
+    private static InterruptedIOException restoreInterrupt() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("the client disconnected");
+    }
+}

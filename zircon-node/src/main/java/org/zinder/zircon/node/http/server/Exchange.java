@@ -1,0 +1,167 @@
+package org.zinder.zircon.node.http.server;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One request and its response. Not thread-safe. */
+public final class Exchange {
+    /** The {@code lengthBytes} of a response whose length is not known in advance. */
+    public static final long UNKNOWN_LENGTH = -1;
+
+    private static final int MAX_JSON_BODY_BYTES = 16 * 1024;
+    private static final int RETRY_AFTER_SECONDS = 2;
+
+    private final Connection connection;
+    private final HttpRequest request;
+    private final RequestBody body;
+    private final HttpHeaders commonHeaders = new DefaultHttpHeaders();
+    private @Nullable RequestTarget target;
+    private boolean responseStarted;
+    private boolean keepAlive;
+
+    private record ProblemBody(String title, int status, String detail) {}
+
+    Exchange(Connection connection, HttpRequest request) {
+        this.connection = connection;
+        this.request = request;
+        this.body = new RequestBody(connection, HttpUtil.is100ContinueExpected(request));
+    }
+
+    public HttpMethod getMethod() {
+        return request.method();
+    }
+
+    public boolean isHead() {
+        return request.method().equals(HttpMethod.HEAD);
+    }
+
+    /** Throws a {@link Problem} for a request that could not be parsed. */
+    public RequestTarget getTarget() {
+        if (request.decoderResult().isFailure()) {
+            throw Problem.badRequest("the request line or a header is malformed or too long");
+        }
+        if (target == null) {
+            target = RequestTarget.parse(request.uri());
+        }
+        return target;
+    }
+
+    public @Nullable String getHeader(CharSequence name) {
+        return request.headers().get(name);
+    }
+
+    public InputStream getBody() {
+        return body;
+    }
+
+    /** Reads the whole body, or throws a {@link Problem} if it exceeds {@code maxBytes}. */
+    public byte[] readBody(int maxBytes) throws IOException {
+        if (HttpUtil.getContentLength(request, 0L) <= maxBytes) {
+            byte[] bytes = body.readNBytes(maxBytes);
+            if (body.read() < 0) {
+                return bytes;
+            }
+        }
+        throw new Problem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the body exceeds " + maxBytes + " bytes");
+    }
+
+    public <T extends Record> T readJson(Class<T> type) throws IOException {
+        try {
+            T value = JsonMapper.shared().readValue(readBody(MAX_JSON_BODY_BYTES), type);
+            if (value != null) {
+                return value;
+            }
+        } catch (JacksonException _) {
+            // Jackson's message quotes the input, which may be a link.
+        }
+        throw Problem.badRequest("the body is not the JSON object that this endpoint expects");
+    }
+
+    /** Sets a header of whichever response is sent, a problem included. */
+    public void setHeader(CharSequence name, Object value) {
+        commonHeaders.set(name, value);
+    }
+
+    public void sendJson(HttpResponseStatus status, Object value) throws IOException {
+        sendBytes(status, "application/json", JsonMapper.shared().writeValueAsBytes(value));
+    }
+
+    public void sendBytes(HttpResponseStatus status, String contentType, byte[] bytes) throws IOException {
+        HttpHeaders headers = new DefaultHttpHeaders().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        startResponse(status, headers, bytes.length).write(bytes);
+    }
+
+    /** Sends the status line and headers, and returns the unbuffered body, which discards its bytes for HEAD. */
+    public OutputStream startResponse(HttpResponseStatus status, HttpHeaders headers, long lengthBytes)
+            throws IOException {
+        if (responseStarted) {
+            throw new IOException("the response has already begun");
+        }
+        boolean http11 = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+        keepAlive = http11 && HttpUtil.isKeepAlive(request) && isBodyConsumed();
+        responseStarted = true;
+        HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+        response.headers().set(commonHeaders).setAll(headers);
+        HttpUtil.setKeepAlive(response, keepAlive);
+        if (lengthBytes != UNKNOWN_LENGTH) {
+            HttpUtil.setContentLength(response, lengthBytes);
+        } else if (http11 && !isHead()) {
+            HttpUtil.setTransferEncodingChunked(response, true);
+        }
+        connection.write(response, false);
+        return isHead() ? OutputStream.nullOutputStream() : new ResponseBody();
+    }
+
+    private boolean isBodyConsumed() throws IOException {
+        if (request.decoderResult().isFailure()) {
+            return false;
+        }
+        boolean empty = !HttpUtil.isTransferEncodingChunked(request) && HttpUtil.getContentLength(request, 0L) == 0;
+        return empty ? body.read() < 0 : body.isConsumed();
+    }
+
+    void sendProblem(Problem problem) throws IOException {
+        HttpResponseStatus status = problem.getStatus();
+        if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+            setHeader(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
+        }
+        var content = new ProblemBody(status.reasonPhrase(), status.code(), String.valueOf(problem.getMessage()));
+        sendBytes(status, "application/problem+json", JsonMapper.shared().writeValueAsBytes(content));
+    }
+
+    /** Ends the response, and returns whether the connection can carry another request. */
+    boolean finishResponse() throws IOException {
+        connection.write(LastHttpContent.EMPTY_LAST_CONTENT, !keepAlive);
+        return keepAlive;
+    }
+
+    private final class ResponseBody extends OutputStream {
+        @Override
+        public void write(int value) throws IOException {
+            write(new byte[] {(byte) value});
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            var content = ByteBufAllocator.DEFAULT.ioBuffer(length).writeBytes(bytes, offset, length);
+            connection.write(new DefaultHttpContent(content), false);
+        }
+    }
+}

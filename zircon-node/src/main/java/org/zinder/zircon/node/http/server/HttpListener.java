@@ -1,0 +1,94 @@
+package org.zinder.zircon.node.http.server;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** A listening socket and its connections. */
+public final class HttpListener implements AutoCloseable {
+    /** A connection beyond this count is closed at once. */
+    private static final int MAX_CONNECTION_COUNT = 4096;
+
+    /** Fits a 4,096-byte path with every byte percent-encoded. */
+    private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
+
+    /** Browsers send the cookies of every other local application, because cookies ignore the port. */
+    private static final int MAX_HEADER_BYTES = 32 * 1024;
+
+    private static final int MAX_BODY_PART_BYTES = 64 * 1024;
+    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(64 * 1024, 256 * 1024);
+
+    /** Shared by all nodes in the process. The threads only copy bytes, and start on first use. */
+    private static final EventLoopGroup EVENT_LOOPS =
+            new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+
+    private final Channel serverChannel;
+    private final ChannelGroup connections;
+
+    private HttpListener(Channel serverChannel, ChannelGroup connections) {
+        this.serverChannel = serverChannel;
+        this.connections = connections;
+    }
+
+    public static HttpListener bind(InetSocketAddress address, Handler handler) throws IOException {
+        ChannelGroup connections = new DefaultChannelGroup(EVENT_LOOPS.next(), true);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(EVENT_LOOPS)
+                .channel(NioServerSocketChannel.class)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(channel, connections, handler);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw binding.cause() instanceof IOException cause ? cause : new IOException(binding.cause());
+        }
+        return new HttpListener(binding.channel(), connections);
+    }
+
+    private static void acceptConnection(SocketChannel channel, ChannelGroup connections, Handler handler) {
+        if (connections.size() >= MAX_CONNECTION_COUNT) {
+            var _ = channel.close();
+            return;
+        }
+        connections.add(channel);
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_BODY_PART_BYTES);
+        channel.pipeline()
+                .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), new Connection(channel, handler));
+    }
+
+    public InetSocketAddress getAddress() {
+        return (InetSocketAddress) serverChannel.localAddress();
+    }
+
+    /** Releases the port and aborts the requests in progress. */
+    @Override
+    public void close() {
+        var _ = serverChannel.close().awaitUninterruptibly();
+        var _ = connections.close().awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,35 @@
+package org.zinder.zircon.node.http.server;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** An error response in the format of RFC 9457. Its detail holds no key, link or file name. */
+public final class Problem extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int statusCode;
+
+    public Problem(HttpResponseStatus status, String detail) {
+        super(detail, null, false, false);
+        this.statusCode = status.code();
+    }
+
+    public static Problem badRequest(String detail) {
+        return new Problem(HttpResponseStatus.BAD_REQUEST, detail);
+    }
+
+    public static Problem forbidden(String detail) {
+        return new Problem(HttpResponseStatus.FORBIDDEN, detail);
+    }
+
+    public static Problem notFound(String detail) {
+        return new Problem(HttpResponseStatus.NOT_FOUND, detail);
+    }
+
+    public static Problem retryLater(String detail) {
+        return new Problem(HttpResponseStatus.SERVICE_UNAVAILABLE, detail);
+    }
+
+    HttpResponseStatus getStatus() {
+        return HttpResponseStatus.valueOf(statusCode);
+    }
+}
