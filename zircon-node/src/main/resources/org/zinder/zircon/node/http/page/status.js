@@ -1,0 +1,79 @@
+// The status page. The node words its own problems, so that `zircon status` and this page agree.
+
+import { requestJson, sleep } from "./api.js";
+import { createElement, createNotice, formatBytes, formatCount, formatDuration } from "./dom.js";
+
+const POLL_INTERVAL_MILLIS = 2000;
+
+const HEADLINES = { ok: "Your node is working", warning: "Your node needs attention", error: "Your node has a problem" };
+const REACHABILITY = {
+  direct: ["Reachable", "Other nodes can connect to this one."],
+  hole_punch: ["Behind a router", "Other nodes connect with the help of a peer."],
+  none: ["Outbound only", "This node can read, but stores nothing for others."],
+};
+
+/** Refreshes `section` and the navigation bar's `indicator` until `signal` aborts. */
+export async function pollStatus(section, indicator, signal) {
+  while (!signal.aborted) {
+    try {
+      const status = await requestJson("/v1/status", { signal });
+      indicator.className = `dot ${getHealth(status)}`;
+      // Replacing the elements would clear a selection that the user is about to copy.
+      if (!section.contains(getSelection().anchorNode) || getSelection().isCollapsed) {
+        section.replaceChildren(...createStatusView(status));
+      }
+    } catch (error) {
+      indicator.className = "dot error";
+      section.replaceChildren(createNotice("error", error.message));
+    }
+    await sleep(POLL_INTERVAL_MILLIS);
+  }
+}
+
+function getHealth({ ready, problems }) {
+  const severities = problems.map((problem) => problem.severity);
+  if (severities.includes("error")) return "error";
+  return ready && !severities.includes("warning") ? "ok" : "warning";
+}
+
+function createStatusView(status) {
+  const health = getHealth(status);
+  const headline = status.ready || health === "error" ? HEADLINES[health] : "Your node is not ready yet";
+  const summary = createElement("div", { className: "card tile" },
+    createElement("h1", {}, createElement("span", { className: `dot ${health}` }), headline),
+    createElement("div", { className: "muted" },
+      `Running as a ${status.role} for ${formatDuration(status.uptimeSeconds)}`));
+  const notices = status.problems.map((problem) => createNotice(problem.severity, problem.message));
+  const tiles = [...createNetworkTiles(status), ...(status.role === "reader" ? [] : createStorageTiles(status.storage))];
+  return [summary, ...notices, createElement("div", { className: "tiles" }, ...tiles)];
+}
+
+function createNetworkTiles({ networkSize, links, tunnelCount, reachability, bandwidth }) {
+  const limit = bandwidth.uploadLimitBytesPerSecond;
+  return [
+    createTile("Network", `About ${formatCount(networkSize, "node")}`,
+      `${formatCount(links.total, "connection")} and ${formatCount(tunnelCount, "anonymous tunnel")} are open.`),
+    createTile("Connectivity", ...REACHABILITY[reachability]),
+    createTile("Upload", `${formatBytes(bandwidth.sentBytesPerSecond)}/s`,
+      `${formatBytes(bandwidth.sentBytes)} since the start.`
+      + (limit > 0 && Number.isSafeInteger(limit) ? ` The limit is ${formatBytes(limit)}/s.` : "")),
+    createTile("Download", `${formatBytes(bandwidth.receivedBytesPerSecond)}/s`,
+      `${formatBytes(bandwidth.receivedBytes)} since the start.`),
+  ];
+}
+
+function createStorageTiles({ usedBytes, capacityBytes, chunkCount, repairBacklogCount, synced }) {
+  const storage = createTile("Storage", `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`,
+    `${formatCount(chunkCount, "encrypted chunk")}.`);
+  storage.append(createElement("progress", { max: Math.max(1, capacityBytes), value: usedBytes, ariaLabel: "Used" }));
+  const repair = createTile("Repair", synced && repairBacklogCount === 0 ? "Up to date" : "Catching up",
+    `${formatCount(repairBacklogCount, "chunk")} still to copy from neighbors.`);
+  return [storage, repair];
+}
+
+function createTile(title, value, explanation) {
+  return createElement("div", { className: "card tile" },
+    createElement("h2", {}, title),
+    createElement("strong", {}, value),
+    createElement("div", { className: "muted" }, explanation));
+}
