@@ -1,16 +1,25 @@
 package org.zinder.zircon.node.http;
 
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
+import org.zinder.zircon.node.http.server.HttpListener;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
 
-/** One node's HTTP API and web page. */
+/** One node's HTTP API and web page, as described in {@code docs/http-api.md}. */
 public final class ApiServer implements AutoCloseable {
-    private final InetSocketAddress address;
+    private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-    private ApiServer(InetSocketAddress address) {
-        this.address = address;
+    private final HttpListener listener;
+
+    private ApiServer(HttpListener listener) {
+        this.listener = listener;
     }
 
     /**
@@ -28,15 +37,32 @@ public final class ApiServer implements AutoCloseable {
             Supplier<?> status,
             Supplier<String> metrics)
             throws IOException {
-        return new ApiServer(address);
+        var authenticator = new Authenticator(apiToken);
+        var router = new Router(authenticator);
+        router.addRoute(GET, "/v1/status", Access.READ, exchange -> exchange.sendJson(OK, status.get()));
+        router.addRoute(
+                GET,
+                "/metrics",
+                Access.READ,
+                exchange -> exchange.sendBytes(OK, METRICS_TYPE, metrics.get().getBytes(UTF_8)));
+        var chunks = new ChunkEndpoints(network);
+        router.addPrefixRoute(GET, "/v1/chunks/", Access.READ, chunks::getChunk);
+        router.addRoute(PUT, "/v1/chunks", Access.FULL, chunks::putChunk);
+        router.addRoute(GET, "/", Access.PUBLIC, exchange -> PageEndpoints.sendAsset(exchange, "index.html"));
+        router.addPrefixRoute(GET, "/assets/", Access.PUBLIC, PageEndpoints::sendAsset);
+        router.addRoute(POST, "/v1/sign-ins", Access.FULL, authenticator::createSignIn);
+        router.addRoute(POST, "/v1/sessions", Access.PUBLIC, authenticator::createSession);
+        return new ApiServer(HttpListener.bind(address, router));
     }
 
     /** The bound address. */
     public InetSocketAddress getAddress() {
-        return address;
+        return listener.getAddress();
     }
 
     /** Stops listening and aborts the requests in progress. */
     @Override
-    public void close() {}
+    public void close() {
+        listener.close();
+    }
 }

@@ -1,0 +1,92 @@
+package org.zinder.zircon.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Problem;
+
+/**
+ * Checks bearer tokens and signs browsers in. The holder of the API token gets a one-time code, and the page exchanges
+ * that for a read-only session token. No cookie is set, because a browser sends cookies to every port of a host.
+ */
+final class Authenticator {
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final int MAX_CODE_COUNT = 64;
+    private static final int MAX_SESSION_COUNT = 64;
+    private static final Duration CODE_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration SESSION_IDLE_TIMEOUT = Duration.ofHours(12);
+
+    private final byte[] apiToken;
+    private final TokenTable<SignInRequest> codes = new TokenTable<>(MAX_CODE_COUNT, CODE_TIMEOUT, System::nanoTime);
+    private final TokenTable<Access> sessions =
+            new TokenTable<>(MAX_SESSION_COUNT, SESSION_IDLE_TIMEOUT, System::nanoTime);
+
+    /** The page opens {@code link} after signing in. It travels with the code so that it appears in no URL. */
+    record SignInRequest(@Nullable String link) {}
+
+    record SignInResponse(String url) {}
+
+    record SessionRequest(@Nullable String code) {}
+
+    record SessionResponse(String token, @Nullable String link) {}
+
+    Authenticator(String apiToken) {
+        if (apiToken.isBlank()) {
+            throw new IllegalArgumentException("apiToken must not be blank");
+        }
+        this.apiToken = apiToken.getBytes(UTF_8);
+    }
+
+    void requireAccess(Exchange exchange, Access required) {
+        String token = getBearerToken(exchange);
+        if (required == Access.PUBLIC || MessageDigest.isEqual(token.getBytes(UTF_8), apiToken)) {
+            return;
+        }
+        Access granted = sessions.useToken(token);
+        if (granted == null) {
+            exchange.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            throw new Problem(
+                    HttpResponseStatus.UNAUTHORIZED,
+                    "send 'Authorization: Bearer' with the token in the node's api-token file");
+        }
+        if (granted.compareTo(required) < 0) {
+            throw Problem.forbidden("a browser session may only read");
+        }
+    }
+
+    /** {@code POST /v1/sign-ins}. */
+    void createSignIn(Exchange exchange) throws IOException {
+        String code = codes.issueToken(exchange.readJson(SignInRequest.class));
+        String url = BrowserPolicy.getOrigin(exchange) + "/#code=" + code;
+        exchange.sendJson(HttpResponseStatus.CREATED, new SignInResponse(url));
+    }
+
+    /** {@code POST /v1/sessions}. */
+    void createSession(Exchange exchange) throws IOException {
+        String code = exchange.readJson(SessionRequest.class).code();
+        SignInRequest signIn = code == null ? null : codes.removeToken(code);
+        if (signIn == null) {
+            throw Problem.forbidden("this sign-in address has expired or was already used");
+        }
+        var session = new SessionResponse(sessions.issueToken(Access.READ), signIn.link());
+        exchange.sendJson(HttpResponseStatus.CREATED, session);
+    }
+
+    void deleteSession(Exchange exchange) {
+        sessions.removeToken(getBearerToken(exchange));
+    }
+
+    private static String getBearerToken(Exchange exchange) {
+        String header = exchange.getHeader(HttpHeaderNames.AUTHORIZATION);
+        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return "";
+        }
+        return header.substring(BEARER_PREFIX.length()).strip();
+    }
+}

@@ -1,0 +1,84 @@
+package org.zinder.zircon.node.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Problem;
+import org.zinder.zircon.node.transfer.ChunkNetwork;
+
+/** Fetches and inserts single chunks. */
+final class ChunkEndpoints {
+    /** Keeps the promised 5 s even when the node's thread is stalled. */
+    private static final Duration FETCH_TIMEOUT = Duration.ofMillis(4850);
+
+    private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ChunkNetwork network;
+
+    record KeyResponse(String key) {}
+
+    ChunkEndpoints(ChunkNetwork network) {
+        this.network = network;
+    }
+
+    /** {@code GET /v1/chunks/{key}}. */
+    void getChunk(Exchange exchange, String hexKey) throws IOException, InterruptedException {
+        Future<FetchResult> fetch = network.getSharedSession().fetch(parseKey(hexKey), Urgency.INTERACTIVE);
+        switch (awaitResult(fetch, FETCH_TIMEOUT, FetchResult.RETRY_LATER)) {
+            case FetchResult.Found(Chunk chunk) ->
+                exchange.sendBytes(HttpResponseStatus.OK, "application/octet-stream", chunk.getBytes());
+            case FetchResult.NotFound _ -> throw Problem.notFound("the network holds no chunk with this key");
+            case FetchResult.RetryLater _ -> throw Problem.retryLater("the chunk could not be fetched; retry later");
+        }
+    }
+
+    /** {@code PUT /v1/chunks}. */
+    void putChunk(Exchange exchange) throws IOException, InterruptedException {
+        requirePublisher(network);
+        byte[] bytes = exchange.readBody(Chunk.SIZE_BYTES);
+        if (bytes.length != Chunk.SIZE_BYTES) {
+            throw Problem.badRequest("the body must have exactly " + Chunk.SIZE_BYTES + " bytes, got " + bytes.length);
+        }
+        Chunk chunk = Chunk.of(bytes);
+        if (!awaitResult(network.getSharedSession().insert(chunk), INSERT_TIMEOUT, false)) {
+            throw Problem.retryLater("too few replicas confirmed the chunk; retry later");
+        }
+        exchange.sendJson(
+                HttpResponseStatus.CREATED, new KeyResponse(chunk.getKey().toHex()));
+    }
+
+    static void requirePublisher(ChunkNetwork network) {
+        if (!network.canInsert()) {
+            throw Problem.forbidden("only a node with a publisher invite may insert");
+        }
+    }
+
+    private static ChunkKey parseKey(String hexKey) {
+        try {
+            return ChunkKey.parseHex(hexKey);
+        } catch (IllegalArgumentException _) {
+            throw Problem.badRequest("a chunk key has 64 hexadecimal digits");
+        }
+    }
+
+    /** Cancels the request on a timeout or an interrupt. A stopping node fails or cancels its futures. */
+    private static <T> T awaitResult(Future<T> request, Duration timeout, T retryLater) throws InterruptedException {
+        try {
+            return request.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException | ExecutionException | CancellationException _) {
+            return retryLater;
+        } finally {
+            request.cancel(false);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package org.zinder.zircon.node.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Problem;
+
+/** Serves the web page and PDF.js from the class path. They are the same on every node, and need no token. */
+final class PageEndpoints {
+    private static final String PDFJS_PREFIX = "pdfjs/";
+    /** Must match the version in pom.xml. */
+    private static final String PDFJS_DIRECTORY = "/META-INF/resources/webjars/pdfjs-dist/5.4.624/";
+
+    /** No segment starts with a dot or a slash, so a name cannot leave its directory. */
+    private static final Pattern ASSET_NAME = Pattern.compile("(?:\\w+/){0,3}\\w[\\w.-]*\\.(\\w+)");
+
+    private static final Map<String, String> CONTENT_TYPES = Map.of(
+            "html", "text/html; charset=utf-8",
+            "css", "text/css; charset=utf-8",
+            "js", "text/javascript; charset=utf-8",
+            "mjs", "text/javascript; charset=utf-8",
+            "svg", "image/svg+xml",
+            "wasm", "application/wasm");
+
+    private PageEndpoints() {}
+
+    /** {@code GET /assets/{name}}. */
+    static void sendAsset(Exchange exchange, String name) throws IOException {
+        Matcher matcher = ASSET_NAME.matcher(name);
+        String resource = name.startsWith(PDFJS_PREFIX)
+                ? PDFJS_DIRECTORY + name.substring(PDFJS_PREFIX.length())
+                : "page/" + name;
+        try (InputStream input = matcher.matches() ? PageEndpoints.class.getResourceAsStream(resource) : null) {
+            if (input == null) {
+                throw Problem.notFound("no asset has this name");
+            }
+            if (name.equals("frame.html")) {
+                BrowserPolicy.setFrameHeaders(exchange);
+            } else {
+                BrowserPolicy.setPageHeaders(exchange);
+            }
+            String contentType = CONTENT_TYPES.getOrDefault(matcher.group(1), "application/octet-stream");
+            exchange.sendBytes(HttpResponseStatus.OK, contentType, input.readAllBytes());
+        }
+    }
+}

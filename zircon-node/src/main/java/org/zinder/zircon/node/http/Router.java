@@ -1,0 +1,73 @@
+package org.zinder.zircon.node.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Handler;
+import org.zinder.zircon.node.http.server.Problem;
+
+/** Applies the browser policy and the access check, then calls the request's route. A GET route also serves HEAD. */
+final class Router implements Handler {
+    private final Authenticator authenticator;
+    private final List<Route> routes = new ArrayList<>();
+
+    @FunctionalInterface
+    interface PrefixHandler {
+        /** {@code suffix} is the decoded path after the route's prefix. */
+        void handle(Exchange exchange, String suffix) throws IOException, InterruptedException;
+    }
+
+    private record Route(HttpMethod method, String path, boolean prefix, Access access, PrefixHandler handler) {
+        boolean matchesPath(String requestPath) {
+            return prefix ? requestPath.startsWith(path) : requestPath.equals(path);
+        }
+    }
+
+    Router(Authenticator authenticator) {
+        this.authenticator = authenticator;
+    }
+
+    void addRoute(HttpMethod method, String path, Access access, Handler handler) {
+        routes.add(new Route(method, path, false, access, (exchange, _) -> handler.handle(exchange)));
+    }
+
+    void addPrefixRoute(HttpMethod method, String prefix, Access access, PrefixHandler handler) {
+        routes.add(new Route(method, prefix, true, access, handler));
+    }
+
+    @Override
+    public void handle(Exchange exchange) throws IOException, InterruptedException {
+        BrowserPolicy.setDefaultHeaders(exchange);
+        String path = exchange.getTarget().path();
+        BrowserPolicy.checkOrigin(exchange);
+        HttpMethod method = exchange.isHead() ? HttpMethod.GET : exchange.getMethod();
+        for (Route route : routes) {
+            if (route.method().equals(method) && route.matchesPath(path)) {
+                authenticator.requireAccess(exchange, route.access());
+                route.handler().handle(exchange, path.substring(route.path().length()));
+                return;
+            }
+        }
+        authenticator.requireAccess(exchange, Access.READ);
+        throw createNoRouteProblem(exchange, path);
+    }
+
+    private Problem createNoRouteProblem(Exchange exchange, String path) {
+        String allowedMethods = routes.stream()
+                .filter(route -> route.matchesPath(path))
+                .map(route -> route.method().equals(HttpMethod.GET)
+                        ? "GET, HEAD"
+                        : route.method().name())
+                .collect(Collectors.joining(", "));
+        if (allowedMethods.isEmpty()) {
+            return Problem.notFound("no endpoint has this path");
+        }
+        exchange.setHeader(HttpHeaderNames.ALLOW, allowedMethods);
+        return new Problem(HttpResponseStatus.METHOD_NOT_ALLOWED, "this endpoint allows " + allowedMethods);
+    }
+}
