@@ -1,31 +1,224 @@
 package org.zinder.zircon.core;
 
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.Client;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.StorageNotice;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.ring.Ring;
+import org.zinder.zircon.core.routing.Destination;
+import org.zinder.zircon.core.routing.Router;
+import org.zinder.zircon.core.storage.Storage;
+import org.zinder.zircon.core.storage.StorageStatus;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Counters;
+import org.zinder.zircon.core.tunnel.Directory;
+import org.zinder.zircon.core.tunnel.Tunnels;
 
 /** One node of the network. The host calls every method on the thread that owns the node. */
-@SuppressWarnings({"UnusedVariable", "DoNotCallSuggester"})
 public final class ProtocolNode {
-    public ProtocolNode(Host host, NodeSettings settings) {}
+    private static final Duration SAVE_INTERVAL = Duration.ofMinutes(10);
+
+    /** The delay of a save after a change that a restart must not forget: a new guard or a higher size peak. */
+    private static final Duration SAVE_DELAY = Duration.ofSeconds(1);
+
+    private final Host host;
+    private final StateStore.SavedState initialState;
+    private final Counters counters = new Counters();
+    private final Alarm saveAlarm;
+    private final PeerTable peers;
+    private final Router router;
+    private final Ring ring;
+    private final Storage storage;
+    private final Tunnels tunnels;
+    private final Client client;
+    private int savedSizePeak;
+
+    public ProtocolNode(Host host, NodeSettings settings) {
+        this.host = host;
+        this.initialState = loadState(host, settings.self());
+        this.savedSizePeak = initialState.networkSizePeak();
+        Member certified = settings.self();
+        Member self = certified.role() == Role.READER
+                ? new Member(certified.id(), Role.READER, initialState.color())
+                : certified;
+        Wiring wiring = new Wiring();
+        this.saveAlarm = new Alarm(host.scheduler(), this::saveState);
+        this.peers = new PeerTable(host, self, wiring);
+        this.router = new Router(host, peers, this::getNetworkSize, settings.replicaCount(), wiring, counters);
+        Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
+        this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizePeak, this::onRingChanged);
+        this.storage = new Storage(host, settings, ring);
+        this.tunnels = new Tunnels(host, peers, dialer, router, wiring, wiring);
+        this.client = new Client(host, tunnels, self.color(), settings.replicaCount(), counters);
+    }
 
     /** Starts listening and joins the network. */
-    public void start() {}
+    public void start() {
+        peers.listen();
+        storage.start();
+        ring.start(initialState.knownPeers());
+        tunnels.start(initialState.guards(), savedSizePeak);
+    }
 
     /** Opens a session for one file. */
     public ChunkSession openSession() {
-        throw new UnsupportedOperationException();
+        return client.openSession();
     }
 
     /** The session for single chunks that belong to no file. It is never closed. */
     public ChunkSession getSharedSession() {
-        throw new UnsupportedOperationException();
+        return client.getSharedSession();
     }
 
     public NodeStatus getStatus() {
-        throw new UnsupportedOperationException();
+        StorageStatus storageStatus = storage.getStatus();
+        NodeStatus.Links links = new NodeStatus.Links(
+                peers.getPeers().size(),
+                ring.getNeighbors().size(),
+                peers.getRoutingTable().size(),
+                tunnels.listLinkedGuards().size());
+        return new NodeStatus(
+                client.isReady() && (!ring.isOnRing() || (ring.isSettled() && storageStatus.synced())),
+                peers.getSelf().role(),
+                peers.getSelf().color(),
+                peers.getReachability(),
+                links,
+                client.getTunnelCount(),
+                ring.getNetworkSize(),
+                ring.isNetworkIntact(),
+                peers.hasInviteConflict(),
+                storageStatus,
+                counters.toMap());
     }
 
     /** Saves the state and closes all links. The host then stops running timers and callbacks. */
-    public void stop() {}
+    public void stop() {
+        saveState();
+        peers.abortAll();
+    }
+
+    private static StateStore.SavedState loadState(Host host, Member self) {
+        if (host.stateStore().load() instanceof StateStore.SavedState saved) {
+            return saved;
+        }
+        Color color = self.role() == Role.READER ? Color.ALL.get(host.random().nextInt(Color.COUNT)) : self.color();
+        return new StateStore.SavedState(color, List.of(), List.of(), 0);
+    }
+
+    private void saveState() {
+        savedSizePeak = ring.getNetworkSizePeak();
+        host.stateStore()
+                .save(new StateStore.SavedState(
+                        peers.getSelf().color(), tunnels.listGuardContacts(), ring.listKnownPeers(), savedSizePeak));
+        saveAlarm.runWithin(SAVE_INTERVAL);
+    }
+
+    private int getNetworkSize() {
+        return ring.getNetworkSize();
+    }
+
+    private void requestHolePunch(Contact contact) {
+        if (peers.findPublicAddress() instanceof InetSocketAddress address) {
+            router.route(new Operation.PunchHole(contact.id(), address), _ -> {});
+        }
+    }
+
+    private void onRingChanged() {
+        storage.onRingChanged();
+        tunnels.onRingChanged(ring.getNeighbors().size(), ring.getNetworkSizePeak());
+        if (ring.getNetworkSizePeak() > savedSizePeak) {
+            saveAlarm.runWithin(SAVE_DELAY);
+        }
+    }
+
+    /** Routes events and messages between the packages, which do not know each other. */
+    private final class Wiring implements PeerTable.Listener, Destination, Directory, Tunnels.Listener {
+        @Override
+        public void onPeerChanged(Peer peer) {
+            ring.onPeerChanged(peer);
+            tunnels.onPeerChanged(peer);
+        }
+
+        @Override
+        public void onMessage(Peer peer, Message message) {
+            switch (message) {
+                case Message.TunnelFrame frame -> tunnels.handleFrame(peer, frame);
+                case Message.Request(int requestId, Query query) -> handleRequest(peer, requestId, query);
+                case Message.TunnelClose close -> tunnels.handleClose(peer, close);
+                case StorageNotice notice
+                when peer.getMember().role() != Role.READER -> storage.handleNotice(peer, notice);
+                default -> peer.close();
+            }
+        }
+
+        @Override
+        public void readLocalChunk(ChunkKey key, Consumer<@Nullable Chunk> callback) {
+            storage.readLocalChunk(key, callback);
+        }
+
+        @Override
+        public void execute(Operation operation, ColorSet allowedColors, Consumer<Answer> callback) {
+            switch (operation) {
+                case Operation.OnChunk onChunk -> storage.coordinate(onChunk, allowedColors, callback);
+                case Operation.OnNode onNode -> ring.execute(onNode, callback);
+                case Operation.Lookup _ -> callback.accept(ring.listContacts());
+            }
+        }
+
+        @Override
+        public void sampleContacts(Consumer<List<Contact>> callback) {
+            router.lookUp(host.random().nextLong(), contacts -> {
+                ring.rememberContacts(contacts);
+                callback.accept(contacts);
+            });
+        }
+
+        @Override
+        public void onGuardsChanged() {
+            saveAlarm.runWithin(SAVE_DELAY);
+            client.onGuardsChanged();
+        }
+
+        @Override
+        public void onNetworkGrown() {
+            client.onNetworkGrown();
+        }
+
+        private void handleRequest(Peer peer, int requestId, Query query) {
+            switch (query) {
+                case Query.Route route -> router.handleRequest(peer, requestId, route);
+                case Query.OpenTunnel open -> tunnels.handleOpen(peer, requestId, open);
+                case Query.ListNeighbors _ -> peer.respond(requestId, ring.listContacts(), TrafficClass.CONTROL);
+                case StorageQuery _ when peer.getMember().role() == Role.READER -> peer.close();
+                case StorageQuery storageQuery ->
+                    storage.handleQuery(
+                            peer,
+                            storageQuery,
+                            (answer, trafficClass) -> peer.respond(requestId, answer, trafficClass));
+            }
+        }
+    }
 }

@@ -1,7 +1,10 @@
 package org.zinder.zircon.core.message;
 
+import java.net.InetSocketAddress;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /** What a routed request does when it reaches the neighborhood of its location. */
@@ -31,6 +34,22 @@ public sealed interface Operation {
 
     /** Counts durable copies on nodes of {@code polledColors}. The answer is {@link Answer.ReplicaCount}. */
     record CountReplicas(ChunkKey key, ColorSet polledColors) implements OnChunk {}
+
+    /** An operation for one node, which the sender has no link to. The answer is {@link Answer.Outcome}. */
+    sealed interface OnNode extends Operation {
+        NodeId target();
+
+        @Override
+        default long getLocation() {
+            return target().location();
+        }
+    }
+
+    /** Asks {@code target} to open its NAT for a dial from {@code dialerAddress}. */
+    record PunchHole(NodeId target, InetSocketAddress dialerAddress) implements OnNode {}
+
+    /** Asks {@code target} to test whether it can open a link to {@code subject}. */
+    record DialBack(NodeId target, Contact subject) implements OnNode {}
 
     /** Asks for the ring nodes around {@code location}. The answer is {@link Answer.Contacts}. */
     record Lookup(long location) implements Operation {

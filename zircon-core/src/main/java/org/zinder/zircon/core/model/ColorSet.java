@@ -20,6 +20,10 @@ public record ColorSet(int bits) {
         return (bits >> color.getIndex() & 1) != 0;
     }
 
+    public boolean containsAll(ColorSet other) {
+        return (other.bits & ~bits) == 0;
+    }
+
     public ColorSet without(Color color) {
         return new ColorSet(bits & ~(1 << color.getIndex()));
     }

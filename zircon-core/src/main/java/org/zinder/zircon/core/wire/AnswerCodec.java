@@ -17,6 +17,7 @@ final class AnswerCodec {
     private static final int CONTACTS = 5;
     private static final int TUNNEL_OPENED = 6;
     private static final int STORAGE_ANSWER = 7;
+    private static final int OUTCOME = 8;
 
     /** A node lists its 32 ring neighbors and itself. */
     private static final int MAX_CONTACT_COUNT = 40;
@@ -34,6 +35,7 @@ final class AnswerCodec {
                 writer.writeByte(CONTACTS).writeList(contacts, WireWriter::writeContact);
             case Answer.TunnelOpened(Opaque handshakeAnswer) ->
                 writer.writeByte(TUNNEL_OPENED).writeOpaque(handshakeAnswer);
+            case Answer.Outcome(boolean success) -> writer.writeByte(OUTCOME).writeBoolean(success);
             case StorageAnswer storageAnswer ->
                 StorageCodec.writeAnswer(writer.writeByte(STORAGE_ANSWER), storageAnswer);
         };
@@ -48,6 +50,7 @@ final class AnswerCodec {
             case REPLICA_COUNT -> new Answer.ReplicaCount(reader.readByte());
             case CONTACTS -> new Answer.Contacts(reader.readList(MAX_CONTACT_COUNT, WireReader::readContact));
             case TUNNEL_OPENED -> new Answer.TunnelOpened(reader.readOpaque());
+            case OUTCOME -> new Answer.Outcome(reader.readBoolean());
             case STORAGE_ANSWER -> StorageCodec.readAnswer(reader);
             default -> throw WireReader.createTagError("answer", tag);
         };

@@ -19,6 +19,8 @@ final class QueryCodec {
     private static final int INSERT = 2;
     private static final int COUNT_REPLICAS = 3;
     private static final int LOOKUP = 4;
+    private static final int PUNCH_HOLE = 5;
+    private static final int DIAL_BACK = 6;
 
     private QueryCodec() {}
 
@@ -54,6 +56,10 @@ final class QueryCodec {
                 writer.writeByte(INSERT).writeStampedChunk(stampedChunk);
             case Operation.CountReplicas(ChunkKey key, ColorSet polledColors) ->
                 writer.writeByte(COUNT_REPLICAS).writeKey(key).writeByte(polledColors.bits());
+            case Operation.PunchHole punch ->
+                writer.writeByte(PUNCH_HOLE).writeNodeId(punch.target()).writeAddress(punch.dialerAddress());
+            case Operation.DialBack dial ->
+                writer.writeByte(DIAL_BACK).writeNodeId(dial.target()).writeContact(dial.subject());
             case Operation.Lookup(long location) -> writer.writeByte(LOOKUP).writeLong(location);
         };
     }
@@ -64,6 +70,8 @@ final class QueryCodec {
             case FETCH -> new Operation.Fetch(reader.readKey());
             case INSERT -> new Operation.Insert(reader.readStampedChunk());
             case COUNT_REPLICAS -> new Operation.CountReplicas(reader.readKey(), reader.readColorSet());
+            case PUNCH_HOLE -> new Operation.PunchHole(reader.readNodeId(), reader.readAddress());
+            case DIAL_BACK -> new Operation.DialBack(reader.readNodeId(), reader.readContact());
             case LOOKUP -> new Operation.Lookup(reader.readLong());
             default -> throw WireReader.createTagError("operation", tag);
         };

@@ -1,0 +1,208 @@
+package org.zinder.zircon.core.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
+import org.zinder.zircon.core.support.Counters;
+import org.zinder.zircon.core.support.TokenBucket;
+import org.zinder.zircon.core.tunnel.Channel;
+import org.zinder.zircon.core.tunnel.Tunnels;
+
+/**
+ * Keeps tunnels ready through all guards and replaces them on a timer, whether or not this node reads. A tunnel that
+ * carried a file is replaced early, so that unrelated files do not share an exit.
+ */
+final class TunnelPool implements Tunnel.Listener {
+    private static final int TARGET_COUNT = 8;
+
+    /** Enough tunnels that no file has used, to stripe the next file over all guards. */
+    static final int STRIPE_WIDTH = 4;
+
+    private static final int MAX_COUNT = 20;
+    private static final Duration MEAN_LIFETIME = Duration.ofMinutes(10);
+    private static final Duration MEAN_OUTGROWN_LIFETIME = Duration.ofSeconds(6);
+    private static final Duration MEAN_FIRST_PROBE_DELAY = Duration.ofSeconds(4);
+    private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(2);
+
+    /** Limits the dials and handshakes that this node causes at relays. */
+    private static final int BUILD_BURST = 48;
+
+    private static final double BUILDS_PER_SECOND = 1;
+
+    /** A 7 MB document fits into the first windows of four tunnels. */
+    private static final double INITIAL_FETCH_WINDOW = 58;
+
+    private final Host host;
+    private final Tunnels tunnels;
+    private final Counters counters;
+    private final Runnable capacityListener;
+    private final TokenBucket buildBudget;
+    private final Backoff backoff;
+    private final Alarm maintenanceAlarm;
+    private final List<Tunnel> active = new ArrayList<>();
+    private final List<Tunnel> expired = new ArrayList<>(0);
+    private final List<Tunnel> draining = new ArrayList<>(0);
+    private final List<Peer> buildingGuards = new ArrayList<>(0);
+    private long buildAfterNanos;
+
+    /** {@code capacityListener} runs when a queued request may have become sendable. */
+    TunnelPool(Host host, Tunnels tunnels, Counters counters, Runnable capacityListener) {
+        this.host = host;
+        this.tunnels = tunnels;
+        this.counters = counters;
+        this.capacityListener = capacityListener;
+        this.buildBudget = new TokenBucket(host.scheduler(), BUILD_BURST, BUILDS_PER_SECOND);
+        this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(4), host.random());
+        this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintain);
+    }
+
+    /** A live view of the tunnels that take new requests. */
+    List<Tunnel> getTunnels() {
+        return active;
+    }
+
+    int countUsable() {
+        return (int) active.stream().filter(Tunnel::isUsable).count();
+    }
+
+    /** Confirmations need exits of two colors. */
+    boolean hasTwoExitColors() {
+        return active.stream()
+                        .filter(Tunnel::isUsable)
+                        .map(Tunnel::getExitColor)
+                        .distinct()
+                        .count()
+                >= 2;
+    }
+
+    void maintainSoon() {
+        maintenanceAlarm.runWithin(0);
+    }
+
+    void expireAllSoon() {
+        active.forEach(tunnel -> scheduleExpiry(tunnel, MEAN_OUTGROWN_LIFETIME));
+    }
+
+    void releaseTunnels(Session session) {
+        active.stream().filter(tunnel -> tunnel.owner == session).forEach(this::expire);
+    }
+
+    @Override
+    public void onHealthChanged(Tunnel tunnel) {
+        switch (tunnel.getHealth()) {
+            // A mass failure breaks most tunnels at once. Probing all of them finds the survivors in one round trip.
+            case LATE -> active.forEach(Tunnel::probe);
+            case CLOSED -> {
+                expired.remove(tunnel);
+                draining.remove(tunnel);
+                if (active.remove(tunnel)) {
+                    counters.increment(Counters.Event.TUNNELS_BROKEN);
+                }
+                maintainSoon();
+            }
+            case STALLED, RESPONSIVE -> maintainSoon();
+        }
+        capacityListener.run();
+    }
+
+    @Override
+    public void onCapacityFreed() {
+        capacityListener.run();
+    }
+
+    private void maintain() {
+        retireExpiredTunnels();
+        draining.stream().filter(Tunnel::isIdle).toList().forEach(Tunnel::close);
+        if (!draining.isEmpty()) {
+            maintenanceAlarm.runWithin(DRAIN_INTERVAL);
+        }
+        while (countMissing() > buildingGuards.size() && active.size() + buildingGuards.size() < MAX_COUNT) {
+            long waitNanos = buildAfterNanos - host.scheduler().getNanoTime();
+            Peer guard = waitNanos > 0 ? null : selectGuard();
+            if (guard == null || !buildBudget.tryAcquire()) {
+                maintenanceAlarm.runWithin(
+                        waitNanos > 0 ? waitNanos : Duration.ofSeconds(1).toNanos());
+                return;
+            }
+            buildingGuards.add(guard);
+            tunnels.openTunnel(guard, channel -> onBuilt(guard, channel));
+        }
+    }
+
+    private int countMissing() {
+        List<Tunnel> current = active.stream()
+                .filter(tunnel -> tunnel.isUsable() && !expired.contains(tunnel))
+                .toList();
+        int unownedCount =
+                (int) current.stream().filter(tunnel -> tunnel.owner == null).count();
+        int missingCount = Math.max(TARGET_COUNT - current.size(), STRIPE_WIDTH - unownedCount);
+        return hasTwoExitColors() ? missingCount : Math.max(missingCount, 1);
+    }
+
+    /** An expired tunnel stays in use until its replacement exists. */
+    private void retireExpiredTunnels() {
+        while (!expired.isEmpty() && (countUsable() > TARGET_COUNT || active.size() >= MAX_COUNT)) {
+            Tunnel tunnel = expired.removeFirst();
+            active.remove(tunnel);
+            draining.add(tunnel);
+        }
+    }
+
+    /** The responsive guard with the fewest tunnels that are free for a new file. */
+    private @Nullable Peer selectGuard() {
+        List<Peer> guards = new ArrayList<>(tunnels.listLinkedGuards());
+        guards.removeIf(Peer::isSuspected);
+        Collections.shuffle(guards, host.random());
+        return guards.stream()
+                .min(Comparator.comparingLong(this::countFreeTunnels))
+                .orElse(null);
+    }
+
+    private long countFreeTunnels(Peer guard) {
+        return Collections.frequency(buildingGuards, guard)
+                + active.stream()
+                        .filter(tunnel -> tunnel.getGuard() == guard
+                                && tunnel.isUsable()
+                                && tunnel.owner == null
+                                && !expired.contains(tunnel))
+                        .count();
+    }
+
+    private void onBuilt(Peer guard, @Nullable Channel channel) {
+        buildingGuards.remove(guard);
+        maintainSoon();
+        if (channel == null) {
+            counters.increment(Counters.Event.TUNNEL_BUILD_FAILURES);
+            buildAfterNanos =
+                    host.scheduler().getNanoTime() + backoff.nextDelay().toNanos();
+            return;
+        }
+        counters.increment(Counters.Event.TUNNELS_BUILT);
+        backoff.reset();
+        buildAfterNanos = 0;
+        Tunnel tunnel = new Tunnel(host.scheduler(), channel, INITIAL_FETCH_WINDOW, this);
+        active.add(tunnel);
+        scheduleExpiry(tunnel, MEAN_LIFETIME);
+        // The handshake's duration includes waits at relays. The delay keeps the probe from revealing the stem length.
+        host.scheduler().schedule(Alarm.addJitter(MEAN_FIRST_PROBE_DELAY, host.random()), tunnel::probe);
+        capacityListener.run();
+    }
+
+    private void scheduleExpiry(Tunnel tunnel, Duration meanLifetime) {
+        host.scheduler().schedule(Alarm.addJitter(meanLifetime, host.random()), () -> expire(tunnel));
+    }
+
+    private void expire(Tunnel tunnel) {
+        if (active.contains(tunnel) && !expired.contains(tunnel)) {
+            expired.add(tunnel);
+            maintainSoon();
+        }
+    }
+}

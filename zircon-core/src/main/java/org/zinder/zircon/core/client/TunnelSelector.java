@@ -1,0 +1,73 @@
+package org.zinder.zircon.core.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the tunnel in which a task is expected to finish first. */
+final class TunnelSelector {
+    /** A file uses at most this many tunnels for its bulk requests. */
+    private static final int MAX_OWNED_COUNT = 6;
+
+    /** The time that a full window needs to drain. */
+    private static final double WINDOW_NANOS = 900e6;
+
+    /** The wait that one request ahead in the tunnel adds: a chunk on a 20 Mbit/s uplink. */
+    private static final double REQUEST_NANOS = 14e6;
+
+    /** Makes a tunnel that the task has tried, or that is late, the last resort. */
+    private static final double AVOIDANCE_NANOS = 2e9;
+
+    /** The share of the load on a guard's other tunnels that delays this one, since they share its uplink. */
+    private static final double GUARD_SHARING = 0.8;
+
+    private TunnelSelector() {}
+
+    /** Returns null if no tunnel can take {@code task} now. */
+    static @Nullable Tunnel selectTunnel(List<Tunnel> tunnels, Session session, Task task) {
+        int ownedCount = 0;
+        int freeCount = 0;
+        for (Tunnel tunnel : tunnels) {
+            if (tunnel.isUsable() && task.permitsExit(tunnel.getExitColor())) {
+                ownedCount += tunnel.owner == session ? 1 : 0;
+                freeCount += tunnel.owner == null ? 1 : 0;
+            }
+        }
+        // Sharing a tunnel with another file lets its exit relate the two, so it happens only when tunnels run short.
+        boolean mayShare =
+                ownedCount + freeCount < (task.isBulk() ? TunnelPool.STRIPE_WIDTH : 1 + task.getAttemptCount());
+        boolean mayClaim = ownedCount < MAX_OWNED_COUNT || !task.isBulk();
+        Tunnel best = null;
+        double bestNanos = Double.MAX_VALUE;
+        for (Tunnel tunnel : tunnels) {
+            boolean available = tunnel.owner == session || (tunnel.owner == null ? mayClaim : mayShare);
+            if (!available || !tunnel.isUsable() || !task.permitsExit(tunnel.getExitColor()) || task.isOpenIn(tunnel)) {
+                continue;
+            }
+            Window window = task.getWindow(tunnel);
+            if (window != null && !window.hasRoom()) {
+                continue;
+            }
+            double nanos = tunnel.getRoundTripNanos() + estimateWaitNanos(tunnels, tunnel, window);
+            if (tunnel.getHealth() == Tunnel.Health.LATE || task.hasTried(tunnel)) {
+                nanos += AVOIDANCE_NANOS;
+            }
+            if (nanos < bestNanos) {
+                best = tunnel;
+                bestNanos = nanos;
+            }
+        }
+        return best;
+    }
+
+    private static double estimateWaitNanos(List<Tunnel> tunnels, Tunnel tunnel, @Nullable Window window) {
+        double nanos =
+                window == null ? tunnel.getAttemptCount() * REQUEST_NANOS : window.getUtilization() * WINDOW_NANOS;
+        for (Tunnel other : tunnels) {
+            if (other != tunnel && other.getGuard() == tunnel.getGuard() && window != null) {
+                nanos += GUARD_SHARING * other.getAttemptCount() * REQUEST_NANOS;
+            }
+        }
+        // A tunnel that has answered since a probe of all tunnels is known to be alive.
+        return nanos + tunnel.getUnansweredNanos();
+    }
+}

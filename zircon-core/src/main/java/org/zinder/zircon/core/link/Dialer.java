@@ -1,0 +1,120 @@
+package org.zinder.zircon.core.link;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.support.Counters;
+import org.zinder.zircon.core.support.TokenBucket;
+
+/** Opens links at a bounded rate, shares concurrent dials to one node, and remembers which nodes did not answer. */
+public final class Dialer {
+    /** The dial budget: a burst large enough to join, then 240 a minute. A dial past the budget fails at once. */
+    private static final int DIAL_BURST = 240;
+
+    private static final int DIALS_PER_SECOND = 4;
+
+    /** Optional links leave this part of the budget to ring links, guards and tunnels. */
+    private static final int RESERVED_DIALS = 80;
+
+    private static final long FAILURE_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Counters counters;
+    private final Consumer<Contact> holePunchRequester;
+    private final TokenBucket budget;
+    private final Map<NodeId, List<Consumer<@Nullable Peer>>> callbacksByDialedId = new HashMap<>(4);
+    private final Map<Contact, Long> failedAtNanosByContact = new HashMap<>(4);
+
+    /** {@code holePunchRequester} asks a contact behind NAT, through the network, to admit a dial from this node. */
+    public Dialer(Host host, PeerTable peers, Counters counters, Consumer<Contact> holePunchRequester) {
+        this.host = host;
+        this.peers = peers;
+        this.counters = counters;
+        this.holePunchRequester = holePunchRequester;
+        this.budget = new TokenBucket(host.scheduler(), DIAL_BURST, DIALS_PER_SECOND);
+    }
+
+    public boolean hasSpareBudget() {
+        return budget.getTokens() > RESERVED_DIALS;
+    }
+
+    /** Whether {@code contact} is another node that is linked or has not failed a dial recently. */
+    public boolean isDialable(Contact contact) {
+        Long failedAtNanos = failedAtNanosByContact.get(contact);
+        return !contact.id().equals(peers.getSelf().id())
+                && (failedAtNanos == null
+                        || host.scheduler().getNanoTime() - failedAtNanos > FAILURE_MEMORY_NANOS
+                        || peers.findPeer(contact.id()) != null);
+    }
+
+    /**
+     * Calls back, never inside this call, with the peer that has the contact's id and color, or with null. The callback
+     * must hold the peer to keep the link.
+     */
+    public void connect(Contact contact, Consumer<@Nullable Peer> callback) {
+        Consumer<@Nullable Peer> verifyingCallback = peer -> callback.accept(verifyPeer(contact, peer));
+        Peer existing = peers.findPeer(contact.id());
+        if (existing != null) {
+            host.scheduler().schedule(0, () -> verifyingCallback.accept(existing));
+            return;
+        }
+        List<Consumer<@Nullable Peer>> callbacks =
+                callbacksByDialedId.computeIfAbsent(contact.id(), _ -> new ArrayList<>(1));
+        callbacks.add(verifyingCallback);
+        if (callbacks.size() == 1) {
+            if (contact.needsHolePunch()) {
+                holePunchRequester.accept(contact);
+            }
+            dial(contact.address(), dialed -> {
+                callbacksByDialedId.remove(contact.id());
+                // The dialed link may have lost against a link that the other end dialed at the same time.
+                Peer peer = dialed != null ? dialed : peers.findPeer(contact.id());
+                callbacks.forEach(waiting -> waiting.accept(peer));
+            });
+        }
+    }
+
+    /** Opens a link to whichever member answers at {@code address}. Calls back, never inside this call. */
+    public void dial(InetSocketAddress address, Consumer<@Nullable Peer> callback) {
+        if (!budget.tryAcquire()) {
+            host.scheduler().schedule(0, () -> callback.accept(null));
+            return;
+        }
+        counters.increment(Counters.Event.DIALS);
+        host.transport().dial(address, link -> {
+            if (link == null) {
+                counters.increment(Counters.Event.DIAL_FAILURES);
+                callback.accept(null);
+            } else {
+                peers.addOutboundLink(link, callback);
+            }
+        });
+    }
+
+    /** Excludes {@code contact} from {@link #isDialable} for a while. */
+    public void recordFailure(Contact contact) {
+        long nowNanos = host.scheduler().getNanoTime();
+        failedAtNanosByContact.values().removeIf(failedAtNanos -> nowNanos - failedAtNanos > FAILURE_MEMORY_NANOS);
+        failedAtNanosByContact.put(contact, nowNanos);
+    }
+
+    private @Nullable Peer verifyPeer(Contact contact, @Nullable Peer peer) {
+        if (peer != null
+                && !peer.isClosed()
+                && peer.getMember().id().equals(contact.id())
+                && peer.getMember().color() == contact.color()) {
+            return peer;
+        }
+        recordFailure(contact);
+        return null;
+    }
+}

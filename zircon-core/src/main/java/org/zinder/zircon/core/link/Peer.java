@@ -1,0 +1,273 @@
+package org.zinder.zircon.core.link;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Role;
+
+/** The node at the other end of one link: its last status, our open requests to it and our reasons to keep it. */
+public final class Peer implements Neighbor, Link.Listener {
+    /** Covers the receiver's processing and uplink queue in the acknowledgement timeout. */
+    private static final long ACKNOWLEDGEMENT_SLACK_NANOS = 50_000_000;
+
+    private final PeerTable table;
+    private final Scheduler scheduler;
+    private final Link link;
+    private final Member member;
+    private final boolean outbound;
+    private final long openedAtNanos;
+    private @Nullable PeerStatus status;
+    private @Nullable PeerStatus sentStatus;
+    private @Nullable Map<Integer, PendingRequest> pendingRequests;
+    private int nextRequestId;
+    private int routingHoldCount;
+    private int privateHoldCount;
+    private int servedRequestCount;
+    private long lastReceivedAtNanos;
+    private boolean suspected;
+    private boolean closed;
+
+    Peer(PeerTable table, Scheduler scheduler, Link link, boolean outbound) {
+        this.table = table;
+        this.scheduler = scheduler;
+        this.link = link;
+        this.member = link.getRemoteMember();
+        this.outbound = outbound;
+        this.openedAtNanos = scheduler.getNanoTime();
+    }
+
+    @Override
+    public Member getMember() {
+        return member;
+    }
+
+    @Override
+    public long getRoundTripNanos() {
+        return link.getRoundTripNanos();
+    }
+
+    @Override
+    public int getUplinkBytesPerSecond() {
+        return status == null ? 0 : status.uplinkBytesPerSecond();
+    }
+
+    @Override
+    public boolean isSuspected() {
+        return suspected;
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Whether this node dialed the link. */
+    public boolean isOutbound() {
+        return outbound;
+    }
+
+    public @Nullable PeerStatus getStatus() {
+        return status;
+    }
+
+    /** Whether the link is open and the peer has a ring position. */
+    public boolean isOnRing() {
+        return !closed && status != null && status.reachability() != Reachability.NONE && member.role() != Role.READER;
+    }
+
+    /** Whether either end keeps this link for greedy routing. */
+    public boolean isRoutable() {
+        return isOnRing() && (isHeldForRouting() || getRemoteInterest() == Interest.ROUTING);
+    }
+
+    public boolean isHeldForRouting() {
+        return routingHoldCount > 0;
+    }
+
+    public Contact getContact() {
+        boolean needsHolePunch = status == null || status.reachability() != Reachability.DIRECT;
+        return new Contact(
+                member.id(), member.color(), link.getRemoteAddress(), getUplinkBytesPerSecond(), needsHolePunch);
+    }
+
+    public long getQueuedBytes() {
+        return link.getQueuedBytes();
+    }
+
+    public int getPendingRequestCount() {
+        return pendingRequests == null ? 0 : pendingRequests.size();
+    }
+
+    /** Adjusts and returns the number of this peer's routed requests that this node is working on. */
+    public int addServedRequests(int delta) {
+        servedRequestCount += delta;
+        return servedRequestCount;
+    }
+
+    /** Keeps the link open until the matching {@link #release}. */
+    public void hold(Interest interest) {
+        addHolds(interest, 1);
+    }
+
+    public void release(Interest interest) {
+        addHolds(interest, -1);
+    }
+
+    @Override
+    public boolean send(Message message, TrafficClass trafficClass) {
+        return !closed && link.send(message, trafficClass);
+    }
+
+    /** Sends the response, or retry-later if the queue of {@code trafficClass} is full. */
+    public void respond(int requestId, Answer answer, TrafficClass trafficClass) {
+        if (!send(new Message.Response(requestId, answer), trafficClass)) {
+            send(new Message.Response(requestId, FetchResult.RETRY_LATER), TrafficClass.CONTROL);
+        }
+    }
+
+    @Override
+    public Cancellable request(Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> callback) {
+        PendingRequest request = addRequest(timeout, (answer, _) -> callback.accept(answer));
+        boolean sent = send(new Message.Request(request.getRequestId(), query), trafficClass);
+        request.failAfter(sent ? timeout.toNanos() : 0);
+        return request;
+    }
+
+    /** Sends a request whose receipt the peer acknowledges. {@code transferNanos} is the time its upload may take. */
+    public PendingRequest requestAcknowledged(
+            Query query, TrafficClass trafficClass, long transferNanos, Duration timeout, ResponseListener listener) {
+        PendingRequest request = addRequest(timeout, listener);
+        if (send(new Message.Request(request.getRequestId(), query), trafficClass)) {
+            request.awaitAcknowledgement(getRoundTripNanos() * 5 / 4 + ACKNOWLEDGEMENT_SLACK_NANOS + transferNanos);
+        } else {
+            request.failAfter(0);
+        }
+        return request;
+    }
+
+    /** Closes the link and fails its open requests. */
+    public void close() {
+        if (!closed) {
+            link.close();
+            onClosed();
+        }
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        if (closed) {
+            return;
+        }
+        suspected = false;
+        lastReceivedAtNanos = scheduler.getNanoTime();
+        switch (message) {
+            case Message.Accepted(int requestId) -> {
+                if (pendingRequests != null && pendingRequests.get(requestId) instanceof PendingRequest request) {
+                    request.markAccepted();
+                }
+            }
+            case Message.Response(int requestId, Answer answer) -> {
+                if (pendingRequests != null && pendingRequests.get(requestId) instanceof PendingRequest request) {
+                    request.complete(answer);
+                }
+            }
+            case PeerStatus received -> {
+                boolean first = status == null;
+                status = received;
+                table.handleStatus(this, received, first);
+            }
+            default -> table.handleMessage(this, message);
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        table.handleClosed(this);
+        if (pendingRequests != null) {
+            List.copyOf(pendingRequests.values()).forEach(request -> request.complete(FetchResult.RETRY_LATER));
+        }
+    }
+
+    /** Closes the link without notifying any local component. */
+    void abort() {
+        closed = true;
+        link.close();
+    }
+
+    long getOpenedAtNanos() {
+        return openedAtNanos;
+    }
+
+    InetSocketAddress getRemoteAddress() {
+        return link.getRemoteAddress();
+    }
+
+    Interest getLocalInterest() {
+        return isHeldForRouting() ? Interest.ROUTING : privateHoldCount > 0 ? Interest.PRIVATE : Interest.NONE;
+    }
+
+    boolean isUnused() {
+        return getLocalInterest() == Interest.NONE && getRemoteInterest() == Interest.NONE;
+    }
+
+    void sendStatusIfChanged(PeerStatus current) {
+        if (!current.equals(sentStatus) && send(current, TrafficClass.CONTROL)) {
+            sentStatus = current;
+        }
+    }
+
+    void removeRequest(int requestId) {
+        if (pendingRequests != null && pendingRequests.remove(requestId) != null && pendingRequests.isEmpty()) {
+            pendingRequests = null;
+        }
+    }
+
+    void suspectIfSilentSince(long nanos) {
+        suspected |= lastReceivedAtNanos <= nanos;
+    }
+
+    private Interest getRemoteInterest() {
+        return status == null ? Interest.NONE : status.interest();
+    }
+
+    private PendingRequest addRequest(Duration timeout, ResponseListener listener) {
+        if (pendingRequests == null) {
+            pendingRequests = new HashMap<>(4);
+        }
+        PendingRequest request = new PendingRequest(this, scheduler, nextRequestId++, timeout, listener);
+        pendingRequests.put(request.getRequestId(), request);
+        return request;
+    }
+
+    private void addHolds(Interest interest, int delta) {
+        Interest before = getLocalInterest();
+        if (interest == Interest.ROUTING) {
+            routingHoldCount += delta;
+        } else {
+            privateHoldCount += delta;
+        }
+        if (!closed && getLocalInterest() != before) {
+            table.handleInterestChanged(this);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package org.zinder.zircon.core.link;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Role;
+
+/** All links of a node. It keeps one link per volunteer, sends this node's status, and closes links nobody uses. */
+public final class PeerTable {
+    /** An unused link stays open this long, so that its requests finish and a new link can state its purpose. */
+    private static final Duration LINGER = Duration.ofSeconds(10);
+
+    /** Two links to one node that open within this interval come from both ends dialing at once. */
+    private static final long SIMULTANEOUS_DIAL_NANOS = Transport.DIAL_TIMEOUT.toNanos();
+
+    private static final Duration INVITE_CONFLICT_MEMORY = Duration.ofMinutes(10);
+
+    private final Host host;
+    private final Member self;
+    private final Listener listener;
+    private final long incarnation;
+    private final Set<Peer> peers = new LinkedHashSet<>();
+    private final Map<NodeId, Peer> volunteersById = new HashMap<>();
+    private final Map<Peer, Consumer<@Nullable Peer>> statusCallbacks = new HashMap<>(4);
+    private final Map<Peer, Cancellable> lingerTimers = new HashMap<>(4);
+    private final RoutingTable routingTable = new RoutingTable();
+    private Reachability reachability = Reachability.NONE;
+    private int networkSize;
+    private int networkSizePeak;
+    private long inviteConflictUntilNanos;
+
+    /** Receives the events of all peers. */
+    public interface Listener {
+        /** The peer sent a status, or its link closed. */
+        void onPeerChanged(Peer peer);
+
+        /** Any message other than a status, an acknowledgement or a response. */
+        void onMessage(Peer peer, Message message);
+    }
+
+    public PeerTable(Host host, Member self, Listener listener) {
+        this.host = host;
+        this.self = self;
+        this.listener = listener;
+        this.incarnation = host.random().nextLong();
+    }
+
+    public void listen() {
+        host.transport().listen(link -> addPeer(link, false));
+    }
+
+    public Member getSelf() {
+        return self;
+    }
+
+    /** A live view of all open links, in the order in which they opened. */
+    public Collection<Peer> getPeers() {
+        return Collections.unmodifiableSet(peers);
+    }
+
+    public RoutingTable getRoutingTable() {
+        return routingTable;
+    }
+
+    public @Nullable Peer findPeer(NodeId id) {
+        return volunteersById.get(id);
+    }
+
+    public Reachability getReachability() {
+        return reachability;
+    }
+
+    public boolean isOnRing() {
+        return reachability != Reachability.NONE;
+    }
+
+    public boolean hasInviteConflict() {
+        return host.scheduler().getNanoTime() < inviteConflictUntilNanos;
+    }
+
+    /** The address that most ring peers see, so that one liar cannot change it. Null without such peers. */
+    public @Nullable InetSocketAddress findPublicAddress() {
+        InetSocketAddress majority = null;
+        int lead = 0;
+        for (Peer peer : peers) {
+            if (peer.isOnRing() && peer.getStatus() instanceof PeerStatus status) {
+                majority = lead == 0 ? status.observedAddress() : majority;
+                lead += status.observedAddress().equals(majority) ? 1 : -1;
+            }
+        }
+        return majority;
+    }
+
+    public @Nullable Contact findOwnContact() {
+        InetSocketAddress address = findPublicAddress();
+        int uplink = host.transport().getUplinkBytesPerSecond();
+        return address == null
+                ? null
+                : new Contact(self.id(), self.color(), address, uplink, reachability != Reachability.DIRECT);
+    }
+
+    public void advertiseReachability(Reachability current) {
+        reachability = current;
+        peers.forEach(this::sendStatus);
+    }
+
+    public void advertiseNetworkSize(int estimate, int peak) {
+        networkSize = estimate;
+        networkSizePeak = peak;
+        peers.forEach(this::sendStatus);
+    }
+
+    /** Closes all links without notifying any local component. */
+    public void abortAll() {
+        peers.forEach(Peer::abort);
+    }
+
+    /** Adds a dialed link. Calls back with the peer once its status is known, or with null if the link closes first. */
+    void addOutboundLink(Link link, Consumer<@Nullable Peer> callback) {
+        statusCallbacks.put(addPeer(link, true), callback);
+    }
+
+    void handleMessage(Peer peer, Message message) {
+        listener.onMessage(peer, message);
+    }
+
+    void handleStatus(Peer peer, PeerStatus status, boolean first) {
+        Member member = peer.getMember();
+        if (member.role() != Role.READER && member.id().equals(self.id())) {
+            // The linger timer closes this link, after the other end has received this node's status too.
+            if (status.incarnation() != incarnation) {
+                inviteConflictUntilNanos = host.scheduler().getNanoTime() + INVITE_CONFLICT_MEMORY.toNanos();
+            }
+            peers.remove(peer);
+            completeDial(peer, null);
+            return;
+        }
+        Peer survivor = first && member.role() != Role.READER ? resolveDuplicate(peer, status) : peer;
+        if (survivor == peer) {
+            updateUse(peer);
+            listener.onPeerChanged(peer);
+        }
+        if (first) {
+            completeDial(peer, survivor.isClosed() ? null : survivor);
+        }
+        if (survivor != peer) {
+            peer.close();
+        }
+    }
+
+    void handleInterestChanged(Peer peer) {
+        sendStatus(peer);
+        updateUse(peer);
+    }
+
+    void handleClosed(Peer peer) {
+        peers.remove(peer);
+        volunteersById.remove(peer.getMember().id(), peer);
+        updateUse(peer);
+        listener.onPeerChanged(peer);
+        completeDial(peer, null);
+    }
+
+    private Peer addPeer(Link link, boolean outbound) {
+        Peer peer = new Peer(this, host.scheduler(), link, outbound);
+        link.setListener(peer);
+        peers.add(peer);
+        handleInterestChanged(peer);
+        return peer;
+    }
+
+    /** The newer link wins, unless both ends dialed at once: then both keep the link that the lower id dialed. */
+    private Peer resolveDuplicate(Peer peer, PeerStatus status) {
+        NodeId id = peer.getMember().id();
+        Peer existing = volunteersById.get(id);
+        if (existing != null
+                && existing.getStatus() instanceof PeerStatus existingStatus
+                && existingStatus.incarnation() == status.incarnation()
+                && existing.isOutbound() != peer.isOutbound()
+                && peer.getOpenedAtNanos() - existing.getOpenedAtNanos() < SIMULTANEOUS_DIAL_NANOS
+                && existing.isOutbound() == (self.getLocation() < id.location())) {
+            return existing;
+        }
+        volunteersById.put(id, peer);
+        if (existing != null) {
+            existing.close();
+        }
+        return peer;
+    }
+
+    private void completeDial(Peer dialed, @Nullable Peer result) {
+        Consumer<@Nullable Peer> callback = statusCallbacks.remove(dialed);
+        if (callback != null) {
+            callback.accept(result);
+        }
+    }
+
+    private void updateUse(Peer peer) {
+        routingTable.update(peer);
+        if (!peer.isClosed() && peer.isUnused()) {
+            lingerTimers.computeIfAbsent(peer, _ -> host.scheduler().schedule(LINGER, peer::close));
+        } else if (lingerTimers.remove(peer) instanceof Cancellable timer) {
+            timer.cancel();
+        }
+    }
+
+    private void sendStatus(Peer peer) {
+        peer.sendStatusIfChanged(new PeerStatus(
+                incarnation,
+                peer.getLocalInterest(),
+                reachability,
+                peer.getRemoteAddress(),
+                host.transport().getUplinkBytesPerSecond(),
+                networkSize,
+                networkSizePeak));
+    }
+}

@@ -1,0 +1,200 @@
+package org.zinder.zircon.core.ring;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.routing.Router;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
+
+/**
+ * Finds the network through seeds and remembered peers, and merges rings that formed apart. It dials such a node and
+ * looks up this node's own location through it: often while isolated or cut off, and seldom otherwise.
+ */
+final class Bootstrap {
+    private static final int MAX_REMEMBERED_COUNT = 32;
+    private static final int SEEDS_PER_ROUND = 3;
+    private static final int REMEMBERED_PER_ROUND = 4;
+
+    /** Once a node has links, it contacts a seed in one round of this many, which keeps the seeds' load low. */
+    private static final int ROUNDS_PER_SEED_CONTACT = 16;
+
+    private static final Duration MAX_URGENT_INTERVAL = Duration.ofSeconds(8);
+    private static final Duration MAX_ROUTINE_INTERVAL = Duration.ofMinutes(10);
+
+    /** An entry link is held this long, which lets the node open links of its own. */
+    private static final Duration ENTRY_HOLD = Duration.ofSeconds(30);
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Dialer dialer;
+    private final Router router;
+    private final List<InetSocketAddress> seeds;
+    private final Consumer<List<Contact>> contactConsumer;
+    private final BooleanSupplier intact;
+    private final Alarm alarm;
+    private final Backoff urgentBackoff;
+    private final Backoff routineBackoff;
+    private final Deque<Contact> remembered = new ArrayDeque<>(4);
+    private final Set<InetSocketAddress> dialedSeeds = new HashSet<>(4);
+    private final Map<InetSocketAddress, Peer> linkedSeeds = new HashMap<>(4);
+    private boolean urgent = true;
+
+    Bootstrap(
+            Host host,
+            PeerTable peers,
+            Dialer dialer,
+            Router router,
+            List<InetSocketAddress> seeds,
+            Consumer<List<Contact>> contactConsumer,
+            BooleanSupplier intact) {
+        this.host = host;
+        this.peers = peers;
+        this.dialer = dialer;
+        this.router = router;
+        this.seeds = seeds;
+        this.contactConsumer = contactConsumer;
+        this.intact = intact;
+        this.alarm = new Alarm(host.scheduler(), this::runRound);
+        this.urgentBackoff = new Backoff(Duration.ofSeconds(1), MAX_URGENT_INTERVAL, host.random());
+        this.routineBackoff = new Backoff(Duration.ofSeconds(4), MAX_ROUTINE_INTERVAL, host.random());
+    }
+
+    void start(List<Contact> knownPeers) {
+        knownPeers.forEach(this::remember);
+        dialSeeds(SEEDS_PER_ROUND);
+        dialRemembered(REMEMBERED_PER_ROUND);
+        alarm.runWithin(urgentBackoff.nextDelay());
+    }
+
+    /** Keeps a lost neighbor, which may be on the other side of a partition. */
+    void remember(Contact contact) {
+        remembered.removeIf(other -> other.id().equals(contact.id()));
+        remembered.addFirst(contact);
+        if (remembered.size() > MAX_REMEMBERED_COUNT) {
+            remembered.removeLast();
+        }
+    }
+
+    List<Contact> getRemembered() {
+        return List.copyOf(remembered);
+    }
+
+    void onRingChanged() {
+        if (!urgent && !intact.getAsBoolean()) {
+            urgent = true;
+            urgentBackoff.reset();
+            alarm.runWithin(0);
+        }
+    }
+
+    /** Looks up this node's location through a random ring peer, and offers the result to the ring links. */
+    void lookUpOwnLocation() {
+        List<Peer> ringPeers = peers.getPeers().stream().filter(Peer::isOnRing).toList();
+        if (!ringPeers.isEmpty()) {
+            lookUpOwnLocationThrough(ringPeers.get(host.random().nextInt(ringPeers.size())));
+        }
+    }
+
+    private void runRound() {
+        boolean isolated = peers.getPeers().stream().noneMatch(Peer::isOnRing);
+        urgent = isolated
+                || !intact.getAsBoolean()
+                || (peers.isOnRing() && peers.getRoutingTable().size() == 0);
+        if (isolated) {
+            dialSeeds(SEEDS_PER_ROUND);
+            dialRemembered(REMEMBERED_PER_ROUND);
+        } else if (peers.isOnRing()) {
+            // Seeds that start apart each found a ring, so a node that sees few peers keeps trying all of them.
+            boolean small = peers.getRoutingTable().size() < 2 * Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
+            dialSeeds(small ? SEEDS_PER_ROUND : host.random().nextInt(ROUNDS_PER_SEED_CONTACT) == 0 ? 1 : 0);
+            dialRemembered(urgent ? 2 : 1);
+            lookUpOwnLocation();
+        }
+        alarm.runWithin((urgent ? urgentBackoff : routineBackoff).nextDelay());
+    }
+
+    private void dialSeeds(int count) {
+        linkedSeeds.values().removeIf(Peer::isClosed);
+        for (InetSocketAddress seed : drawElements(seeds, count)) {
+            if (findLinkedSeed(seed) instanceof Peer peer) {
+                enterThrough(peer);
+            } else if (dialedSeeds.add(seed)) {
+                dialer.dial(seed, peer -> {
+                    dialedSeeds.remove(seed);
+                    if (peer != null) {
+                        linkedSeeds.put(seed, peer);
+                        enterThrough(peer);
+                    }
+                });
+            }
+        }
+    }
+
+    /** Dialing a linked seed again would replace the link and break its tunnels. A seed may be a host name. */
+    private @Nullable Peer findLinkedSeed(InetSocketAddress seed) {
+        return peers.getPeers().stream()
+                .filter(peer ->
+                        peer.isOnRing() && isSameAddress(peer.getContact().address(), seed))
+                .findAny()
+                .orElse(linkedSeeds.get(seed));
+    }
+
+    private static boolean isSameAddress(InetSocketAddress address, InetSocketAddress seed) {
+        return address.getPort() == seed.getPort()
+                && (address.equals(seed) || address.getHostString().equals(seed.getHostString()));
+    }
+
+    private void dialRemembered(int count) {
+        List<Contact> unlinked = remembered.stream()
+                .filter(contact -> peers.findPeer(contact.id()) == null)
+                .toList();
+        for (Contact contact : drawElements(unlinked, count)) {
+            dialer.connect(contact, peer -> {
+                if (peer != null) {
+                    enterThrough(peer);
+                }
+            });
+        }
+    }
+
+    private void enterThrough(Peer peer) {
+        peer.hold(Interest.PRIVATE);
+        host.scheduler().schedule(ENTRY_HOLD, () -> peer.release(Interest.PRIVATE));
+        lookUpOwnLocationThrough(peer);
+    }
+
+    private void lookUpOwnLocationThrough(Peer peer) {
+        if (peers.isOnRing()) {
+            router.routeThrough(
+                    peer,
+                    new Operation.Lookup(peers.getSelf().getLocation()),
+                    answer -> contactConsumer.accept(Router.getContacts(answer)));
+        }
+    }
+
+    private <T> List<T> drawElements(List<T> elements, int count) {
+        List<T> shuffled = new ArrayList<>(elements);
+        Collections.shuffle(shuffled, host.random());
+        return shuffled.subList(0, Math.min(count, shuffled.size()));
+    }
+}

@@ -1,0 +1,46 @@
+package org.zinder.zircon.core.ring;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+
+/** Draws contacts at random, weighted by uplink. */
+public final class ContactSampler {
+    /** A higher claim earns no more weight, so a node that lies about its uplink cannot attract links or tunnels. */
+    private static final double MAX_CREDITED_BYTES_PER_SECOND = 2_500_000;
+
+    private ContactSampler() {}
+
+    /** Returns up to {@code count} distinct contacts. The weight is quadratic, so slow nodes are seldom drawn. */
+    public static List<Contact> drawContacts(List<Contact> contacts, int count, RandomGenerator random) {
+        record Ranked(Contact contact, double rank) {}
+        List<Ranked> ranked = new ArrayList<>();
+        for (Contact contact : contacts) {
+            double share = Math.clamp(contact.uplinkBytesPerSecond() / MAX_CREDITED_BYTES_PER_SECOND, 0.01, 1);
+            ranked.add(new Ranked(contact, random.nextExponential() / (share * share)));
+        }
+        ranked.sort(Comparator.comparingDouble(Ranked::rank));
+        return ranked.stream().limit(count).map(Ranked::contact).toList();
+    }
+
+    /**
+     * Draws a guard or a relay of {@code color}. It prefers nodes that need no hole punch, because a request for one
+     * shows the link to the nodes that route it.
+     */
+    public static @Nullable Contact drawRelay(
+            List<Contact> contacts, Color color, Predicate<Contact> filter, RandomGenerator random) {
+        List<Contact> ofColor = contacts.stream()
+                .filter(contact -> contact.color() == color)
+                .filter(filter)
+                .toList();
+        List<Contact> direct =
+                ofColor.stream().filter(contact -> !contact.needsHolePunch()).toList();
+        List<Contact> drawn = drawContacts(direct.isEmpty() ? ofColor : direct, 1, random);
+        return drawn.isEmpty() ? null : drawn.getFirst();
+    }
+}

@@ -1,0 +1,53 @@
+package org.zinder.zircon.core.ring;
+
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.support.TokenBucket;
+
+/** Does what other nodes ask of this one in order to link through NAT: punching a hole, and testing an address. */
+final class Introductions {
+    /** Both send datagrams to an address that a member chose, so their rate is limited. */
+    private static final int BURST = 100;
+
+    private static final int PER_SECOND = 4;
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Dialer dialer;
+    private final TokenBucket budget;
+
+    Introductions(Host host, PeerTable peers, Dialer dialer) {
+        this.host = host;
+        this.peers = peers;
+        this.dialer = dialer;
+        this.budget = new TokenBucket(host.scheduler(), BURST, PER_SECOND);
+    }
+
+    void execute(Operation.OnNode operation, Consumer<Answer> callback) {
+        if (!operation.target().equals(peers.getSelf().id()) || !budget.tryAcquire()) {
+            callback.accept(FetchResult.RETRY_LATER);
+            return;
+        }
+        switch (operation) {
+            case Operation.PunchHole punch -> {
+                host.transport().punchHole(punch.dialerAddress());
+                callback.accept(new Answer.Outcome(true));
+            }
+            case Operation.DialBack dialBack -> dialBack(dialBack.subject(), callback);
+        }
+    }
+
+    private void dialBack(Contact subject, Consumer<Answer> callback) {
+        if (peers.findPeer(subject.id()) != null || !dialer.hasSpareBudget()) {
+            callback.accept(FetchResult.RETRY_LATER);
+        } else {
+            dialer.dial(subject.address(), peer -> callback.accept(new Answer.Outcome(peer != null)));
+        }
+    }
+}

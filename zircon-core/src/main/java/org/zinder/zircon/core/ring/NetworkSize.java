@@ -1,0 +1,165 @@
+package org.zinder.zircon.core.ring;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.support.Alarm;
+
+/**
+ * Estimates the number of ring nodes, and compares it with a slowly decaying peak. A part of the network that is cut
+ * off forms a ring that looks healthy but lacks keys, and only its low density reveals it. All inputs from peers pass
+ * through a median, so one liar changes nothing.
+ */
+final class NetworkSize {
+    /** Losing a fifth leaves about 0.75 of the peak, which noise inflates. Each half of an even split has under 0.5. */
+    private static final double MIN_INTACT_SHARE = 0.55;
+
+    /** The local estimate reacts before the median does, but its standard deviation is a fifth. */
+    private static final double MIN_LOCAL_SHARE = 0.3;
+
+    private static final Duration PEAK_HALF_LIFE = Duration.ofHours(12);
+    private static final int DENSITY_RANK = 12;
+    private static final double ADVERTISED_CHANGE = 1.2;
+
+    /** Ring neighbors share their estimation error, so distant peers are used alone when there are this many. */
+    private static final int MIN_DISTANT_SAMPLE_COUNT = 8;
+
+    /** A noisy estimate must not raise the peak. In a small network few samples cover most nodes. */
+    private static final int MIN_PEAK_SAMPLE_COUNT = 16;
+
+    private static final int SMALL_NETWORK_SIZE = 100;
+    private static final int MIN_INHERITANCE_SAMPLE_COUNT = 8;
+    private static final Duration UPDATE_DELAY = Duration.ofSeconds(1);
+    private static final Duration UPDATE_INTERVAL = Duration.ofMinutes(5);
+
+    private final Scheduler scheduler;
+    private final Transport transport;
+    private final PeerTable peers;
+    private final Runnable changeListener;
+    private final Alarm updateAlarm;
+    private List<Peer> neighbors = List.of();
+    private int localEstimate = 1;
+    private int estimate = 1;
+    private double peak;
+    private long peakDecayedAtNanos;
+    private int inheritedPeak;
+    private boolean inheritanceFinal;
+    private int advertisedEstimate;
+    private int advertisedPeak;
+    private int advertisedUplink;
+
+    NetworkSize(Host host, PeerTable peers, int savedPeak, Runnable changeListener) {
+        this.scheduler = host.scheduler();
+        this.transport = host.transport();
+        this.peers = peers;
+        this.peak = savedPeak;
+        this.peakDecayedAtNanos = scheduler.getNanoTime();
+        this.changeListener = changeListener;
+        this.updateAlarm = new Alarm(scheduler, this::update);
+    }
+
+    int getEstimate() {
+        return estimate;
+    }
+
+    int getPeak() {
+        return (int) Math.round(Math.max(peak, inheritedPeak));
+    }
+
+    boolean isIntact() {
+        return estimate > 1
+                && estimate >= MIN_INTACT_SHARE * getPeak()
+                && (!peers.isOnRing() || localEstimate >= MIN_LOCAL_SHARE * getPeak());
+    }
+
+    void onPeerChanged(Peer peer) {
+        if (peer.isRoutable() || !peers.isOnRing()) {
+            updateAlarm.runWithin(UPDATE_DELAY);
+        }
+    }
+
+    /** {@code current} is in clockwise order from this node. */
+    void setNeighbors(List<Peer> current) {
+        neighbors = current;
+        if (current.size() < 2 * DENSITY_RANK) {
+            localEstimate = current.size() + 1;
+        } else {
+            double span = Locations.getClockwiseFraction(
+                    current.get(current.size() - DENSITY_RANK).getMember().getLocation(),
+                    current.get(DENSITY_RANK - 1).getMember().getLocation());
+            localEstimate = (int) Math.round((2 * DENSITY_RANK - 1) / span);
+        }
+        updateAlarm.runWithin(UPDATE_DELAY);
+    }
+
+    private void update() {
+        List<PeerStatus> all = new ArrayList<>();
+        List<PeerStatus> distant = new ArrayList<>();
+        for (Peer peer : peers.isOnRing() ? peers.getRoutingTable().getPeers() : peers.getPeers()) {
+            if (peer.isOnRing() && peer.getStatus() instanceof PeerStatus status && status.networkSize() > 0) {
+                all.add(status);
+                if (!neighbors.contains(peer)) {
+                    distant.add(status);
+                }
+            }
+        }
+        IntStream samples = (distant.size() >= MIN_DISTANT_SAMPLE_COUNT ? distant : all)
+                .stream().mapToInt(PeerStatus::networkSize);
+        estimate = Math.max(
+                1, getMedian(peers.isOnRing() ? IntStream.concat(samples, IntStream.of(localEstimate)) : samples));
+        updatePeak(all, distant.size());
+        advertiseChanges();
+        updateAlarm.runWithin(UPDATE_INTERVAL);
+        changeListener.run();
+    }
+
+    private void updatePeak(List<PeerStatus> statuses, int distantCount) {
+        long nowNanos = scheduler.getNanoTime();
+        peak *= Math.pow(0.5, (double) (nowNanos - peakDecayedAtNanos) / PEAK_HALF_LIFE.toNanos());
+        peakDecayedAtNanos = nowNanos;
+        if (distantCount >= MIN_PEAK_SAMPLE_COUNT || estimate < SMALL_NETWORK_SIZE) {
+            peak = Math.max(peak, estimate);
+        }
+        // A joiner takes its peers' peak. The value is revised until enough peers have outvoted a lying first one.
+        if (!inheritanceFinal) {
+            inheritedPeak = getMedian(statuses.stream().mapToInt(PeerStatus::networkSizePeak));
+            if (statuses.size() >= MIN_INHERITANCE_SAMPLE_COUNT) {
+                peak = Math.max(peak, inheritedPeak);
+                inheritedPeak = 0;
+                inheritanceFinal = true;
+            }
+        }
+    }
+
+    /** The status also carries the uplink capacity, which the transport may revise. */
+    private void advertiseChanges() {
+        int ownEstimate = peers.isOnRing() ? localEstimate : 0;
+        int uplink = transport.getUplinkBytesPerSecond();
+        if (differs(ownEstimate, advertisedEstimate)
+                || differs(getPeak(), advertisedPeak)
+                || differs(uplink, advertisedUplink)) {
+            advertisedEstimate = ownEstimate;
+            advertisedPeak = getPeak();
+            advertisedUplink = uplink;
+            peers.advertiseNetworkSize(advertisedEstimate, advertisedPeak);
+        }
+    }
+
+    private static boolean differs(int first, int second) {
+        return Math.max(first, second) > ADVERTISED_CHANGE * Math.min(first, second);
+    }
+
+    /** The lower median, or 0 without values. */
+    private static int getMedian(IntStream values) {
+        int[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    }
+}

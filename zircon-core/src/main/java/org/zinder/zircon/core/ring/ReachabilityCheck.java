@@ -1,0 +1,151 @@
+package org.zinder.zircon.core.ring;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.routing.Router;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
+
+/**
+ * Decides whether a volunteer takes its ring position. A random node without a link to it dials its public address,
+ * first unannounced and then after a hole punch. The first nodes of a network have no such tester: they assume that
+ * they are reachable, and test it once the network has grown.
+ */
+final class ReachabilityCheck {
+    private static final Duration RECHECK_INTERVAL = Duration.ofHours(1);
+
+    /** Rounds without a tester after which a node assumes that it is reachable. */
+    private static final int MAX_UNTESTED_ROUNDS = 3;
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Router router;
+    private final Runnable changeListener;
+    private final Alarm alarm;
+    private final Backoff backoff;
+    private @Nullable InetSocketAddress verifiedAddress;
+    private @Nullable Reachability unconfirmedResult;
+    private int untestedRoundCount;
+    private boolean running;
+    private boolean started;
+
+    ReachabilityCheck(Host host, PeerTable peers, Router router, Runnable changeListener) {
+        this.host = host;
+        this.peers = peers;
+        this.router = router;
+        this.changeListener = changeListener;
+        this.alarm = new Alarm(host.scheduler(), this::startRound);
+        this.backoff = new Backoff(Duration.ofMillis(400), Duration.ofMinutes(10), host.random());
+    }
+
+    void onPeerChanged(Peer peer) {
+        if (peers.getSelf().role() == Role.READER || peer.isClosed()) {
+            return;
+        }
+        if (!started && !peer.isOutbound()) {
+            // A link that arrives before any check shows that this node is a seed or is known to its former peers.
+            setReachability(Reachability.DIRECT);
+        }
+        if (!started && peer.isOnRing()) {
+            started = true;
+            alarm.runWithin(0);
+        } else if (verifiedAddress != null
+                && hasOtherAddress(peer)
+                && !verifiedAddress.equals(peers.findPublicAddress())) {
+            verifiedAddress = null;
+            backoff.reset();
+            alarm.runWithin(backoff.nextDelay());
+        }
+    }
+
+    private boolean hasOtherAddress(Peer peer) {
+        return peer.getStatus() instanceof PeerStatus status
+                && !status.observedAddress().equals(verifiedAddress);
+    }
+
+    private void startRound() {
+        if (!running) {
+            running = true;
+            findTester(tester -> test(tester, Reachability.DIRECT));
+        }
+    }
+
+    private void findTester(Consumer<Contact> callback) {
+        router.lookUp(host.random().nextLong(), contacts -> {
+            List<Contact> unlinked = contacts.stream()
+                    .filter(contact -> peers.findPeer(contact.id()) == null
+                            && !contact.id().equals(peers.getSelf().id()))
+                    .toList();
+            if (!unlinked.isEmpty()) {
+                callback.accept(unlinked.get(host.random().nextInt(unlinked.size())));
+                return;
+            }
+            if (!contacts.isEmpty()
+                    && ++untestedRoundCount == MAX_UNTESTED_ROUNDS
+                    && !peers.isOnRing()
+                    && verifiedAddress == null) {
+                setReachability(Reachability.DIRECT);
+            }
+            finishRound(backoff.nextDelay());
+        });
+    }
+
+    private void test(Contact tester, Reachability tested) {
+        Contact own = peers.findOwnContact();
+        if (own == null) {
+            finishRound(backoff.nextDelay());
+            return;
+        }
+        if (tested == Reachability.HOLE_PUNCH) {
+            host.transport().punchHole(tester.address());
+        }
+        router.route(new Operation.DialBack(tester.id(), own), answer -> {
+            if (peers.findPeer(tester.id()) instanceof Peer peer && !peer.isOutbound()) {
+                conclude(tested, own.address());
+            } else if (!answer.equals(new Answer.Outcome(false))) {
+                finishRound(backoff.nextDelay());
+            } else if (tested == Reachability.DIRECT) {
+                findTester(secondTester -> test(secondTester, Reachability.HOLE_PUNCH));
+            } else {
+                conclude(Reachability.NONE, own.address());
+            }
+        });
+    }
+
+    /** Loss or a lying tester can make a result worse, never better, so a downgrade needs two rounds that agree. */
+    private void conclude(Reachability result, InetSocketAddress address) {
+        boolean confirmed =
+                result == Reachability.DIRECT || result == unconfirmedResult || result == peers.getReachability();
+        if (confirmed || !peers.isOnRing()) {
+            setReachability(result);
+        }
+        unconfirmedResult = confirmed ? null : result;
+        verifiedAddress = address;
+        boolean settled = confirmed && result != Reachability.NONE;
+        finishRound(settled ? Alarm.addJitter(RECHECK_INTERVAL, host.random()) : backoff.nextDelay());
+    }
+
+    private void finishRound(Duration nextRoundDelay) {
+        running = false;
+        alarm.runWithin(nextRoundDelay);
+    }
+
+    private void setReachability(Reachability reachability) {
+        if (reachability != peers.getReachability()) {
+            peers.advertiseReachability(reachability);
+            changeListener.run();
+        }
+    }
+}

@@ -1,0 +1,211 @@
+package org.zinder.zircon.core.ring;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.routing.Router;
+import org.zinder.zircon.core.support.Alarm;
+
+/**
+ * Keeps links to the nearest nodes of each color on each side. It asks every new neighbor, the node beyond every lost
+ * one, and now and then a random one for their neighbors, and dials whichever are nearer than its own.
+ */
+final class RingLinks {
+    private static final Duration STABILIZE_INTERVAL = Duration.ofSeconds(60);
+    private static final Duration REPAIR_DELAY = Duration.ofSeconds(2);
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Dialer dialer;
+    private final Runnable changeListener;
+    private final Consumer<Contact> lossListener;
+    private final long location;
+    private final Alarm stabilizeAlarm;
+    private final Map<NodeId, Contact> dialedContacts = new LinkedHashMap<>(4);
+    private List<Peer> neighbors = List.of();
+    private int openQueryCount;
+    private boolean joined;
+
+    RingLinks(Host host, PeerTable peers, Dialer dialer, Runnable changeListener, Consumer<Contact> lossListener) {
+        this.host = host;
+        this.peers = peers;
+        this.dialer = dialer;
+        this.changeListener = changeListener;
+        this.lossListener = lossListener;
+        this.location = peers.getSelf().getLocation();
+        this.stabilizeAlarm = new Alarm(host.scheduler(), this::stabilize);
+    }
+
+    List<Peer> getNeighbors() {
+        return neighbors;
+    }
+
+    boolean isSettled() {
+        return joined && !neighbors.isEmpty() && openQueryCount == 0 && dialedContacts.isEmpty();
+    }
+
+    /** The ring neighbors and this node. */
+    Answer.Contacts listContacts() {
+        List<Contact> contacts = new ArrayList<>(neighbors.size() + 1);
+        neighbors.stream().filter(peer -> !peer.isSuspected()).forEach(peer -> contacts.add(peer.getContact()));
+        if (peers.isOnRing() && peers.findOwnContact() instanceof Contact ownContact) {
+            contacts.add(ownContact);
+        }
+        return new Answer.Contacts(contacts);
+    }
+
+    void onPeerChanged(Peer peer) {
+        boolean neighbor = neighbors.contains(peer);
+        if (neighbor && !peer.isOnRing()) {
+            selectNeighbors();
+            lossListener.accept(peer.getContact());
+            queryNodeBeyond(peer.getMember());
+            stabilizeAlarm.runWithin(Alarm.addJitter(REPAIR_DELAY, host.random()));
+            changeListener.run();
+        } else if (!neighbor
+                && peers.isOnRing()
+                && (joined ? peer.isOnRing() : peer.isRoutable())
+                && RingSlots.isAmongNearest(location, neighbors, peer.getMember())) {
+            // Before its own lookup returns, a node joins only if another node has linked to it for routing.
+            joined = true;
+            selectNeighbors();
+            queryNeighbors(peer);
+            stabilizeAlarm.runWithin(Alarm.addJitter(STABILIZE_INTERVAL, host.random()));
+            changeListener.run();
+        }
+    }
+
+    void onReachabilityChanged() {
+        selectNeighbors();
+        changeListener.run();
+    }
+
+    /** Dials those of {@code contacts} that are nearer than the current neighbors. */
+    void offerContacts(List<Contact> contacts) {
+        if (!peers.isOnRing() || contacts.isEmpty()) {
+            return;
+        }
+        boolean wasSettled = isSettled();
+        boolean joining = !joined;
+        joined = true;
+        Map<NodeId, Contact> candidates = new LinkedHashMap<>();
+        for (Contact contact : contacts) {
+            if (contact.id().equals(peers.getSelf().id())) {
+                checkOwnContact(contact);
+            } else if (peers.findPeer(contact.id()) == null && dialer.isDialable(contact)) {
+                candidates.put(contact.id(), contact);
+            }
+        }
+        if (!candidates.isEmpty()) {
+            candidates.putAll(dialedContacts);
+            neighbors.forEach(peer -> candidates.put(peer.getMember().id(), peer.getContact()));
+            RingSlots.selectNearest(location, List.copyOf(candidates.values()), RingLinks::toMember)
+                    .forEach(this::dialNeighbor);
+        }
+        if (joining) {
+            selectNeighbors();
+            stabilizeAlarm.runWithin(Alarm.addJitter(REPAIR_DELAY, host.random()));
+            changeListener.run();
+        } else {
+            notifyIfSettledChanged(wasSettled);
+        }
+    }
+
+    private static Member toMember(Contact contact) {
+        return new Member(contact.id(), Role.VOLUNTEER, contact.color());
+    }
+
+    /** A node that answers with this node's id at another address uses the same invite. The peer table reports it. */
+    private void checkOwnContact(Contact contact) {
+        if (!contact.address().equals(peers.findPublicAddress())
+                && !peers.hasInviteConflict()
+                && dialer.hasSpareBudget()) {
+            dialer.connect(contact, _ -> {});
+        }
+    }
+
+    private void dialNeighbor(Contact contact) {
+        if (peers.findPeer(contact.id()) != null || dialedContacts.putIfAbsent(contact.id(), contact) != null) {
+            return;
+        }
+        dialer.connect(contact, peer -> {
+            dialedContacts.remove(contact.id());
+            if (peer == null || !peer.isOnRing()) {
+                queryNodeBeyond(toMember(contact));
+            }
+            notifyIfSettledChanged(false);
+        });
+    }
+
+    private void selectNeighbors() {
+        List<Peer> previous = neighbors;
+        List<Peer> ringPeers = peers.getPeers().stream()
+                .filter(peer -> joined && peers.isOnRing() && peer.isOnRing())
+                .toList();
+        neighbors = List.copyOf(RingSlots.selectNearest(location, ringPeers, Peer::getMember));
+        joined &= !neighbors.isEmpty();
+        for (Peer peer : neighbors) {
+            if (!previous.contains(peer)) {
+                peer.hold(Interest.ROUTING);
+            }
+        }
+        previous.stream().filter(peer -> !neighbors.contains(peer)).forEach(peer -> peer.release(Interest.ROUTING));
+    }
+
+    /** The neighbor nearest to a missing node, on its far side if possible, knows the node that replaces it. */
+    private void queryNodeBeyond(Member missing) {
+        long offset = missing.getLocation() - location;
+        long beyond = missing.getLocation() + offset / 2;
+        neighbors.stream()
+                .filter(peer -> !peer.isSuspected())
+                .min(Comparator.comparingLong(
+                        peer -> Locations.getDistance(peer.getMember().getLocation(), beyond)))
+                .ifPresent(this::queryNeighbors);
+    }
+
+    private void queryNeighbors(Peer peer) {
+        openQueryCount++;
+        peer.request(new Query.ListNeighbors(), TrafficClass.CONTROL, QUERY_TIMEOUT, answer -> {
+            offerContacts(Router.getContacts(answer));
+            openQueryCount--;
+            notifyIfSettledChanged(false);
+        });
+    }
+
+    /** A routine query does not count as open, since nothing suggests that the ring has changed. */
+    private void stabilize() {
+        if (!neighbors.isEmpty()) {
+            Peer peer = neighbors.get(host.random().nextInt(neighbors.size()));
+            peer.request(
+                    new Query.ListNeighbors(),
+                    TrafficClass.CONTROL,
+                    QUERY_TIMEOUT,
+                    answer -> offerContacts(Router.getContacts(answer)));
+        }
+        stabilizeAlarm.runWithin(Alarm.addJitter(STABILIZE_INTERVAL, host.random()));
+    }
+
+    private void notifyIfSettledChanged(boolean wasSettled) {
+        if (isSettled() != wasSettled) {
+            changeListener.run();
+        }
+    }
+}

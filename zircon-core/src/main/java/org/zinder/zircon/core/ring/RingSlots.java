@@ -1,0 +1,48 @@
+package org.zinder.zircon.core.ring;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Member;
+
+/** Selects the nearest nodes of each color on each side of a location. */
+final class RingSlots {
+    private RingSlots() {}
+
+    /** Returns the members of {@code nodes} that occupy a slot, in clockwise order from {@code origin}. */
+    static <T> List<T> selectNearest(long origin, List<T> nodes, Function<T, Member> memberGetter) {
+        List<T> clockwise = new ArrayList<>(nodes);
+        clockwise.sort((first, second) -> Long.compareUnsigned(
+                memberGetter.apply(first).getLocation() - origin,
+                memberGetter.apply(second).getLocation() - origin));
+        int[] totalByColor = new int[Color.COUNT];
+        clockwise.forEach(node -> totalByColor[memberGetter.apply(node).color().getIndex()]++);
+        int[] seenByColor = new int[Color.COUNT];
+        List<T> nearest = new ArrayList<>();
+        for (T node : clockwise) {
+            int color = memberGetter.apply(node).color().getIndex();
+            int rank = seenByColor[color]++;
+            if (Math.min(rank, totalByColor[color] - 1 - rank) < RingView.NEIGHBORS_PER_COLOR_AND_SIDE) {
+                nearest.add(node);
+            }
+        }
+        return nearest;
+    }
+
+    /** Whether {@code candidate} would occupy a slot beside the current {@code neighbors} of {@code origin}. */
+    static boolean isAmongNearest(long origin, List<Peer> neighbors, Member candidate) {
+        int beforeCount = 0;
+        int afterCount = 0;
+        for (Peer neighbor : neighbors) {
+            Member member = neighbor.getMember();
+            if (member.color() == candidate.color()) {
+                int order = Long.compareUnsigned(member.getLocation() - origin, candidate.getLocation() - origin);
+                beforeCount += order < 0 ? 1 : 0;
+                afterCount += order > 0 ? 1 : 0;
+            }
+        }
+        return Math.min(beforeCount, afterCount) < RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
+    }
+}

@@ -1,0 +1,156 @@
+package org.zinder.zircon.core.routing;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.ResponseListener;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.support.Counters;
+import org.zinder.zircon.core.support.TokenBucket;
+
+/** Passes a request one hop on. If that peer is silent or refuses, it tries the next best while the first stays open. */
+final class Forwarder {
+    private static final int MAX_ATTEMPTS = 4;
+
+    /** Each forwarded request earns this share of a reroute, so that failures cannot multiply the load. */
+    private static final double REROUTES_PER_REQUEST = 0.2;
+
+    private static final int REROUTE_BURST = 100;
+    private static final int REROUTES_PER_SECOND = 10;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(20);
+
+    /** Inserts wait behind fetches on the uplink, and need loss recovery before the peer can acknowledge them. */
+    private static final long INSERT_TRANSFER_NANOS = 1_500_000_000;
+
+    private final NextHopSelector selector;
+    private final Counters counters;
+    private final TokenBucket rerouteBudget;
+
+    Forwarder(Scheduler scheduler, NextHopSelector selector, Counters counters) {
+        this.selector = selector;
+        this.counters = counters;
+        this.rerouteBudget = new TokenBucket(scheduler, REROUTE_BURST, REROUTES_PER_SECOND);
+    }
+
+    static TrafficClass getTrafficClass(Operation operation) {
+        return switch (operation) {
+            case Operation.Insert _ -> TrafficClass.INSERT;
+            case Operation.OnChunk _ -> TrafficClass.FETCH;
+            default -> TrafficClass.CONTROL;
+        };
+    }
+
+    /**
+     * Sends {@code route} to peers closer than {@code distanceLimit} to its location, and calls back once with an
+     * answer that fits the operation. When no such peer responds, {@code deadEnd} produces the answer instead.
+     */
+    void forward(Query.Route route, long distanceLimit, Consumer<Consumer<Answer>> deadEnd, Consumer<Answer> callback) {
+        rerouteBudget.deposit(REROUTES_PER_REQUEST);
+        new Forwarding(route, distanceLimit, deadEnd, callback).startAttempt();
+    }
+
+    private static boolean isValidAnswer(Operation operation, Answer answer) {
+        return switch (operation) {
+            case Operation.Fetch(ChunkKey key) ->
+                answer instanceof FetchResult.NotFound
+                        || (answer instanceof FetchResult.Found(Chunk chunk)
+                                && chunk.getKey().equals(key));
+            case Operation.Insert _, Operation.CountReplicas _ -> answer instanceof Answer.ReplicaCount;
+            case Operation.Lookup _ -> answer instanceof Answer.Contacts;
+            case Operation.OnNode _ -> answer instanceof Answer.Outcome;
+        };
+    }
+
+    private final class Forwarding implements ResponseListener {
+        private final Query.Route route;
+        private final long distanceLimit;
+        private final Consumer<Consumer<Answer>> deadEnd;
+        private final Consumer<Answer> callback;
+        private final List<Peer> triedPeers = new ArrayList<>(1);
+        private final List<Cancellable> requests = new ArrayList<>(1);
+        private int openAttemptCount;
+        private boolean deadEndReached;
+        private boolean refused;
+        private boolean finished;
+
+        Forwarding(
+                Query.Route route, long distanceLimit, Consumer<Consumer<Answer>> deadEnd, Consumer<Answer> callback) {
+            this.route = route;
+            this.distanceLimit = distanceLimit;
+            this.deadEnd = deadEnd;
+            this.callback = callback;
+        }
+
+        void startAttempt() {
+            Operation operation = route.operation();
+            Peer peer = selector.selectNextHop(operation, route.allowedColors(), distanceLimit, triedPeers);
+            openAttemptCount++;
+            if (peer == null) {
+                deadEndReached = true;
+                deadEnd.accept(answer -> onAnswer(answer, true));
+                return;
+            }
+            boolean insert = operation instanceof Operation.Insert;
+            triedPeers.add(peer);
+            requests.add(peer.requestAcknowledged(
+                    route,
+                    getTrafficClass(operation),
+                    insert ? INSERT_TRANSFER_NANOS : 0,
+                    insert ? INSERT_TIMEOUT : REQUEST_TIMEOUT,
+                    this));
+        }
+
+        @Override
+        public void onAcknowledgementMissed() {
+            reroute();
+        }
+
+        @Override
+        public void onAnswer(Answer answer, boolean accepted) {
+            openAttemptCount--;
+            if (isValidAnswer(route.operation(), answer)) {
+                finish(answer);
+                return;
+            }
+            boolean invalid = !(answer instanceof FetchResult.RetryLater);
+            if (invalid) {
+                counters.increment(Counters.Event.INVALID_ANSWERS);
+            }
+            // A peer that accepted the request has tried its own alternatives, and retrying them here would multiply.
+            refused |= accepted && !invalid;
+            if (invalid || !accepted) {
+                reroute();
+            }
+            // The attempts still open went to silent peers. The client retries sooner than those time out.
+            if (openAttemptCount == 0 || refused) {
+                finish(FetchResult.RETRY_LATER);
+            }
+        }
+
+        private void reroute() {
+            if (!finished && !deadEndReached && triedPeers.size() < MAX_ATTEMPTS && rerouteBudget.tryAcquire()) {
+                counters.increment(Counters.Event.REROUTED_REQUESTS);
+                startAttempt();
+            }
+        }
+
+        private void finish(Answer answer) {
+            if (!finished) {
+                finished = true;
+                requests.forEach(Cancellable::cancel);
+                callback.accept(answer);
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package org.zinder.zircon.core.routing;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Counters;
+
+/**
+ * Answers repeated fetches from memory, and merges concurrent ones. Such an answer is delayed by the time that the
+ * original fetch took, with jitter, so the cache sheds load while its timing resembles a forwarded request. Entries are
+ * specific to a color set, because fewer colors give a longer path. Only found chunks are kept.
+ */
+final class PathCache {
+    /** 8 MiB of chunks. The least recently used one is evicted. */
+    private static final int CAPACITY = 256;
+
+    /** Bounds the time for which memory shows that a chunk passed through this node. */
+    private static final Duration LIFETIME = Duration.ofMinutes(10);
+
+    private static final double MIN_DELAY_FACTOR = 0.9;
+    private static final double MAX_DELAY_FACTOR = 1.1;
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Counters counters;
+    private final Alarm expiryAlarm;
+    private final LinkedHashMap<Lookup, Entry> entries = new LinkedHashMap<>(4, 0.75f, true);
+    private final Map<Lookup, List<Waiter>> waitersByLookup = new HashMap<>(4);
+
+    private record Lookup(ChunkKey key, ColorSet allowedColors) {}
+
+    private record Entry(Answer answer, long latencyNanos, long storedAtNanos) {}
+
+    private record Waiter(long arrivedAtNanos, Consumer<Answer> callback) {}
+
+    PathCache(Host host, Counters counters) {
+        this.scheduler = host.scheduler();
+        this.random = host.random();
+        this.counters = counters;
+        this.expiryAlarm = new Alarm(scheduler, this::removeExpiredEntries);
+    }
+
+    /** Calls back with the cached chunk, or with the answer of {@code loader} or of a running call to it. */
+    void fetch(ChunkKey key, ColorSet allowedColors, Consumer<Consumer<Answer>> loader, Consumer<Answer> callback) {
+        Lookup lookup = new Lookup(key, allowedColors);
+        long startedAtNanos = scheduler.getNanoTime();
+        if (entries.get(lookup) instanceof Entry entry) {
+            counters.increment(Counters.Event.CACHE_HITS);
+            answerMasked(new Waiter(startedAtNanos, callback), entry);
+            return;
+        }
+        if (waitersByLookup.get(lookup) instanceof List<Waiter> running) {
+            counters.increment(Counters.Event.COALESCED_REQUESTS);
+            running.add(new Waiter(startedAtNanos, callback));
+            return;
+        }
+        List<Waiter> waiters = new ArrayList<>(0);
+        waitersByLookup.put(lookup, waiters);
+        loader.accept(answer -> {
+            long nowNanos = scheduler.getNanoTime();
+            Entry entry = new Entry(answer, nowNanos - startedAtNanos, nowNanos);
+            waitersByLookup.remove(lookup);
+            if (answer instanceof FetchResult.Found) {
+                addEntry(lookup, entry);
+            }
+            callback.accept(answer);
+            for (Waiter waiter : waiters) {
+                if (answer instanceof FetchResult.NotFound) {
+                    // The chunk may have been saved between the start of the first request and this one's arrival.
+                    loader.accept(waiter.callback());
+                } else {
+                    answerMasked(waiter, entry);
+                }
+            }
+        });
+    }
+
+    private void answerMasked(Waiter waiter, Entry entry) {
+        long latencyNanos = (long) (entry.latencyNanos() * random.nextDouble(MIN_DELAY_FACTOR, MAX_DELAY_FACTOR));
+        long delayNanos = Math.max(0, waiter.arrivedAtNanos() + latencyNanos - scheduler.getNanoTime());
+        scheduler.schedule(delayNanos, () -> waiter.callback().accept(entry.answer()));
+    }
+
+    private void addEntry(Lookup lookup, Entry entry) {
+        entries.put(lookup, entry);
+        if (entries.size() > CAPACITY) {
+            entries.pollFirstEntry();
+        }
+        expiryAlarm.runWithin(LIFETIME.dividedBy(2));
+    }
+
+    private void removeExpiredEntries() {
+        long oldestNanos = scheduler.getNanoTime() - LIFETIME.toNanos() / 2;
+        entries.values().removeIf(entry -> entry.storedAtNanos() <= oldestNanos);
+        if (!entries.isEmpty()) {
+            expiryAlarm.runWithin(LIFETIME.dividedBy(2));
+        }
+    }
+}

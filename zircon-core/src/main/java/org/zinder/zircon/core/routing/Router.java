@@ -1,0 +1,177 @@
+package org.zinder.zircon.core.routing;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.support.Counters;
+
+/** Starts routed requests, and handles those of peers as a greedy hop. */
+public final class Router {
+    /** Paths in a network of 400,000 nodes take under 16 hops. A request starts with a random limit far above that. */
+    private static final int MIN_INITIAL_HOP_LIMIT = 32;
+
+    private static final int MAX_INITIAL_HOP_LIMIT = 64;
+
+    /**
+     * A request with a lower limit bypasses the cache. With at least this limit a forwarded request succeeds too, so no
+     * limit makes the outcome depend on the cache's content.
+     */
+    private static final int MIN_CACHED_HOP_LIMIT = 20;
+
+    private static final double HOP_DECREMENT_PROBABILITY = 0.75;
+
+    /** Requests past these limits are refused at once with retry-later. */
+    private static final int MAX_SERVED_REQUESTS = 2048;
+
+    private static final int MAX_SERVED_REQUESTS_PER_PEER = 256;
+
+    /** A link with this much backlog would deliver a chunk after the reader has retried elsewhere. */
+    private static final double MAX_LINK_BACKLOG_SECONDS = 1;
+
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(8);
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Destination destination;
+    private final Counters counters;
+    private final Forwarder forwarder;
+    private final PathCache cache;
+    private int servedRequestCount;
+
+    public Router(
+            Host host,
+            PeerTable peers,
+            IntSupplier networkSize,
+            int replicaCount,
+            Destination destination,
+            Counters counters) {
+        this.host = host;
+        this.peers = peers;
+        this.destination = destination;
+        this.counters = counters;
+        this.forwarder = new Forwarder(
+                host.scheduler(), new NextHopSelector(peers.getRoutingTable(), networkSize, replicaCount), counters);
+        this.cache = new PathCache(host, counters);
+    }
+
+    /**
+     * Routes a tunnel's operation. The exit always forwards, and uses neither its store nor its cache, so it is never
+     * the serving node in that role. Calls back exactly once, possibly inside this call.
+     */
+    public void routeFromExit(Operation.OnChunk operation, ColorSet allowedColors, Consumer<Answer> callback) {
+        forwarder.forward(createRoute(operation, allowedColors), Long.MAX_VALUE, Router::refuse, callback);
+    }
+
+    /** Routes a maintenance operation of this node. A node without routing links uses any link to a ring node. */
+    public void route(Operation operation, Consumer<Answer> callback) {
+        Query.Route route = createRoute(operation, ColorSet.ALL);
+        forwarder.forward(route, Long.MAX_VALUE, deadEnd -> routeThroughAnyPeer(operation, deadEnd), callback);
+    }
+
+    /** Routes a maintenance operation with {@code firstHop} as its first hop. The answer's type is not checked. */
+    public void routeThrough(Peer firstHop, Operation operation, Consumer<Answer> callback) {
+        firstHop.request(createRoute(operation, ColorSet.ALL), TrafficClass.CONTROL, LOOKUP_TIMEOUT, callback);
+    }
+
+    /** Calls back with the ring nodes around {@code location}, or with an empty list if the lookup fails. */
+    public void lookUp(long location, Consumer<List<Contact>> callback) {
+        route(new Operation.Lookup(location), answer -> callback.accept(getContacts(answer)));
+    }
+
+    /** The contacts in {@code answer}, or an empty list for any other answer. */
+    public static List<Contact> getContacts(Answer answer) {
+        return answer instanceof Answer.Contacts(List<Contact> contacts) ? contacts : List.of();
+    }
+
+    public void handleRequest(Peer sender, int requestId, Query.Route route) {
+        if (!isAdmissible(sender, route)) {
+            counters.increment(Counters.Event.REFUSED_REQUESTS);
+            sender.respond(requestId, FetchResult.RETRY_LATER, TrafficClass.CONTROL);
+            return;
+        }
+        counters.increment(Counters.Event.ROUTED_REQUESTS);
+        sender.send(new Message.Accepted(requestId), TrafficClass.CONTROL);
+        servedRequestCount++;
+        sender.addServedRequests(1);
+        Consumer<Answer> callback = answer -> {
+            servedRequestCount--;
+            sender.addServedRequests(-1);
+            // Small answers share the acknowledgement's class, so that they cannot overtake it and look like a refusal.
+            sender.respond(
+                    requestId, answer, answer instanceof FetchResult.Found ? TrafficClass.FETCH : TrafficClass.CONTROL);
+        };
+        if (route.operation() instanceof Operation.Fetch(ChunkKey key)) {
+            serveFetch(key, route, callback);
+        } else {
+            forwardCloser(route, callback);
+        }
+    }
+
+    private boolean isAdmissible(Peer sender, Query.Route route) {
+        return peers.isOnRing()
+                && route.hopLimit() > 0
+                && route.allowedColors().contains(peers.getSelf().color())
+                && (sender.getMember().role() != Role.READER || !(route.operation() instanceof Operation.OnChunk))
+                && servedRequestCount < MAX_SERVED_REQUESTS
+                && sender.addServedRequests(0) < MAX_SERVED_REQUESTS_PER_PEER
+                && (!(route.operation() instanceof Operation.Fetch)
+                        || sender.getQueuedBytes()
+                                < MAX_LINK_BACKLOG_SECONDS * host.transport().getUplinkBytesPerSecond());
+    }
+
+    private void serveFetch(ChunkKey key, Query.Route route, Consumer<Answer> callback) {
+        destination.readLocalChunk(key, chunk -> {
+            if (chunk != null) {
+                counters.increment(Counters.Event.STORE_HITS);
+                callback.accept(new FetchResult.Found(chunk));
+            } else if (route.hopLimit() < MIN_CACHED_HOP_LIMIT) {
+                forwardCloser(route, callback);
+            } else {
+                cache.fetch(key, route.allowedColors(), loaded -> forwardCloser(route, loaded), callback);
+            }
+        });
+    }
+
+    private void forwardCloser(Query.Route route, Consumer<Answer> callback) {
+        Operation operation = route.operation();
+        int decrement = host.random().nextDouble() < HOP_DECREMENT_PROBABILITY ? 1 : 0;
+        forwarder.forward(
+                new Query.Route(operation, route.allowedColors(), route.hopLimit() - decrement),
+                Locations.getDistance(peers.getSelf().getLocation(), operation.getLocation()),
+                deadEnd -> destination.execute(operation, route.allowedColors(), deadEnd),
+                callback);
+    }
+
+    private void routeThroughAnyPeer(Operation operation, Consumer<Answer> callback) {
+        List<Peer> ringPeers = peers.getPeers().stream().filter(Peer::isOnRing).toList();
+        if (ringPeers.isEmpty()) {
+            host.scheduler().schedule(0, () -> refuse(callback));
+        } else {
+            routeThrough(ringPeers.get(host.random().nextInt(ringPeers.size())), operation, callback);
+        }
+    }
+
+    private Query.Route createRoute(Operation operation, ColorSet allowedColors) {
+        return new Query.Route(
+                operation, allowedColors, host.random().nextInt(MIN_INITIAL_HOP_LIMIT, MAX_INITIAL_HOP_LIMIT + 1));
+    }
+
+    private static void refuse(Consumer<Answer> callback) {
+        callback.accept(FetchResult.RETRY_LATER);
+    }
+}

@@ -1,0 +1,41 @@
+package org.zinder.zircon.core.support;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Event counts of one node. They carry no key and no peer ({@code no-traces}). */
+@SuppressWarnings("EnumOrdinal")
+public final class Counters {
+    private final long[] counts = new long[Event.values().length];
+
+    /** What is counted. */
+    public enum Event {
+        DIALS,
+        DIAL_FAILURES,
+        ROUTED_REQUESTS,
+        REFUSED_REQUESTS,
+        REROUTED_REQUESTS,
+        INVALID_ANSWERS,
+        STORE_HITS,
+        CACHE_HITS,
+        COALESCED_REQUESTS,
+        TUNNELS_BUILT,
+        TUNNEL_BUILD_FAILURES,
+        TUNNELS_BROKEN,
+        CLIENT_ATTEMPTS,
+        CLIENT_RETRIES
+    }
+
+    public void increment(Event event) {
+        counts[event.ordinal()]++;
+    }
+
+    public Map<String, Long> toMap() {
+        Map<String, Long> map = new TreeMap<>();
+        for (Event event : Event.values()) {
+            map.put(event.name().toLowerCase(Locale.ROOT), counts[event.ordinal()]);
+        }
+        return map;
+    }
+}

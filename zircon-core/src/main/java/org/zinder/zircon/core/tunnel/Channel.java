@@ -1,0 +1,84 @@
+package org.zinder.zircon.core.tunnel;
+
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Opaque;
+
+/** The reader's end of an open tunnel: an unreliable message channel to an exit of another color. */
+public final class Channel {
+    private final Cryptography.TunnelCipher cipher;
+    private final Segment segment;
+    private final Color exitColor;
+    private final ColorSet routableColors;
+    private final long openingNanos;
+    private final Runnable closer;
+    private @Nullable Listener listener;
+
+    /** Receives the events of a channel. */
+    public interface Listener {
+        void onMessage(TunnelMessage message);
+
+        /** The tunnel broke. Not called after {@link #close}. */
+        void onBroken();
+    }
+
+    Channel(Cryptography.Established established, Color ownColor, Segment segment, long openingNanos, Runnable closer) {
+        this.cipher = established.cipher();
+        this.exitColor = established.exit().color();
+        this.routableColors = ColorSet.ALL.without(ownColor);
+        this.segment = segment;
+        this.openingNanos = openingNanos;
+        this.closer = closer;
+    }
+
+    public void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    public Peer getGuard() {
+        return segment.getKey().peer();
+    }
+
+    public Color getExitColor() {
+        return exitColor;
+    }
+
+    /** The duration of the handshake, an upper bound of the round trip to the exit. */
+    public long getOpeningNanos() {
+        return openingNanos;
+    }
+
+    /** Every request of this node passes here, so the color rule holds whatever the caller computed. */
+    public void send(TunnelMessage message) {
+        if (message instanceof TunnelMessage.Submit submit && !routableColors.containsAll(submit.allowedColors())) {
+            throw new IllegalArgumentException("allowedColors contains the reader's color");
+        }
+        segment.sendFrame(cipher.seal(message));
+    }
+
+    public void close() {
+        listener = null;
+        closer.run();
+    }
+
+    void handleFrame(Opaque frame) {
+        TunnelMessage message = cipher.open(frame);
+        if (message == null) {
+            handleBreak();
+        } else if (listener != null) {
+            listener.onMessage(message);
+        }
+    }
+
+    void handleBreak() {
+        Listener notified = listener;
+        close();
+        if (notified != null) {
+            notified.onBroken();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.model.Opaque;
+
+/** One end of one hop of a tunnel. It holds its link open, and hands the hop's frames to a receiver. */
+final class Segment {
+    /** A frame above this size carries a chunk. */
+    private static final int MAX_SMALL_FRAME_BYTES = 1024;
+
+    private final Map<Key, Segment> registry;
+    private final Key key;
+    private final Receiver receiver;
+
+    /** {@code towardExit} tells whether the peer lies toward the exit, in which case this node chose the id. */
+    record Key(Peer peer, int tunnelId, boolean towardExit) {
+        /** Independent of object identity, so that iteration over a registry is reproducible. */
+        @Override
+        public int hashCode() {
+            return 31 * peer.getMember().id().hashCode() + tunnelId;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key
+                    && peer == key.peer
+                    && tunnelId == key.tunnelId
+                    && towardExit == key.towardExit;
+        }
+    }
+
+    /** The role of this node in the tunnel. */
+    interface Receiver {
+        void onFrame(Segment source, Opaque frame);
+
+        /** The peer closed the tunnel, or the link is gone. */
+        void onSegmentClosed(Segment source);
+    }
+
+    Segment(Map<Key, Segment> registry, Key key, Receiver receiver) {
+        this.registry = registry;
+        this.key = key;
+        this.receiver = receiver;
+        registry.put(key, this);
+        key.peer().hold(Interest.PRIVATE);
+    }
+
+    Key getKey() {
+        return key;
+    }
+
+    /** A frame that does not fit into the link's queue is dropped, and the reader retries its request. */
+    boolean sendFrame(Opaque frame) {
+        boolean insert = key.towardExit() && frame.getSizeBytes() > MAX_SMALL_FRAME_BYTES;
+        return key.peer()
+                .send(
+                        new Message.TunnelFrame(key.tunnelId(), key.towardExit(), frame),
+                        insert ? TrafficClass.INSERT : TrafficClass.FETCH);
+    }
+
+    void close() {
+        if (unregister()) {
+            key.peer().send(new Message.TunnelClose(key.tunnelId(), key.towardExit()), TrafficClass.CONTROL);
+        }
+    }
+
+    void handleFrame(Opaque frame) {
+        receiver.onFrame(this, frame);
+    }
+
+    void handleRemoteClose() {
+        if (unregister()) {
+            receiver.onSegmentClosed(this);
+        }
+    }
+
+    private boolean unregister() {
+        boolean registered = registry.remove(key, this);
+        if (registered) {
+            key.peer().release(Interest.PRIVATE);
+        }
+        return registered;
+    }
+}

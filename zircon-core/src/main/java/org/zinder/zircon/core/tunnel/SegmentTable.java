@@ -1,0 +1,118 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PendingRequest;
+import org.zinder.zircon.core.link.ResponseListener;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Opaque;
+
+/** Maps frames to the tunnel hops of this node, whether it owns the tunnel, relays it or is its exit. */
+final class SegmentTable {
+    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(6);
+
+    /** A relay that is silent for this long beyond the usual acknowledgement timeout is given up. */
+    private static final long OPEN_SLACK_NANOS = 100_000_000;
+
+    private final Map<Segment.Key, Segment> segments = new HashMap<>();
+    private final Set<Opaque> carriedOffers = new HashSet<>();
+
+    /** Follows a request to open the next hop. Exactly one of the two methods is called, unless it is cancelled. */
+    interface OpenListener {
+        void onOpened(Opaque handshakeAnswer);
+
+        /** {@code accepted} is false if the peer was silent or refused at once, so that another peer may succeed. */
+        void onOpenFailed(boolean accepted);
+    }
+
+    /** A hop toward the exit, from the moment that it is requested. */
+    record Extension(Segment segment, Cancellable request) {
+        void close() {
+            request.cancel();
+            segment.close();
+        }
+    }
+
+    /**
+     * Records that this node carries the tunnel with {@code offer}, and returns false if it does already. Owners and
+     * relays refuse a loop alike, so sending an offer back to a neighbor does not reveal whether it is the owner.
+     */
+    boolean claimOffer(Opaque offer) {
+        return carriedOffers.add(offer);
+    }
+
+    void releaseOffer(Opaque offer) {
+        carriedOffers.remove(offer);
+    }
+
+    int countSegments() {
+        return segments.size();
+    }
+
+    int countInboundSegments(Peer peer) {
+        return (int) segments.keySet().stream()
+                .filter(key -> key.peer() == peer && !key.towardExit())
+                .count();
+    }
+
+    boolean hasInboundSegment(Peer peer, int tunnelId) {
+        return segments.containsKey(new Segment.Key(peer, tunnelId, false));
+    }
+
+    Segment addInboundSegment(Peer peer, int tunnelId, Segment.Receiver receiver) {
+        return new Segment(segments, new Segment.Key(peer, tunnelId, false), receiver);
+    }
+
+    /** The caller closes the extension after a failure. */
+    Extension extend(Peer peer, Query.OpenTunnel query, Segment.Receiver receiver, OpenListener listener) {
+        PendingRequest request = peer.requestAcknowledged(
+                query,
+                TrafficClass.CONTROL,
+                peer.getRoundTripNanos() + OPEN_SLACK_NANOS,
+                OPEN_TIMEOUT,
+                new ResponseListener() {
+                    @Override
+                    public void onAnswer(Answer answer, boolean accepted) {
+                        if (answer instanceof Answer.TunnelOpened(Opaque handshakeAnswer)) {
+                            listener.onOpened(handshakeAnswer);
+                        } else {
+                            listener.onOpenFailed(accepted);
+                        }
+                    }
+
+                    @Override
+                    public void onAcknowledgementMissed() {
+                        listener.onOpenFailed(false);
+                    }
+                });
+        return new Extension(
+                new Segment(segments, new Segment.Key(peer, request.getRequestId(), true), receiver), request);
+    }
+
+    void handleFrame(Peer sender, Message.TunnelFrame frame) {
+        if (segments.get(new Segment.Key(sender, frame.tunnelId(), !frame.towardExit())) instanceof Segment segment) {
+            segment.handleFrame(frame.sealed());
+        }
+    }
+
+    void handleClose(Peer sender, Message.TunnelClose close) {
+        if (segments.get(new Segment.Key(sender, close.tunnelId(), !close.towardExit())) instanceof Segment segment) {
+            segment.handleRemoteClose();
+        }
+    }
+
+    void handleLinkClosed(Peer peer) {
+        segments.values().stream()
+                .filter(segment -> segment.getKey().peer() == peer)
+                .toList()
+                .forEach(Segment::handleRemoteClose);
+    }
+}

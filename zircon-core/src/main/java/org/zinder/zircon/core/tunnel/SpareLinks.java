@@ -1,0 +1,165 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.ring.ContactSampler;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
+
+/**
+ * Links to random nodes of the other colors, opened ahead of need. Each serves as the middle or the exit of one tunnel,
+ * so every tunnel gets fresh relays and still opens in a single round trip.
+ */
+final class SpareLinks {
+    private static final int SPARES_PER_COLOR = 2;
+
+    /** A dial to a crashed node takes seconds to fail. After this long another candidate is dialed beside it. */
+    private static final Duration DIAL_HEDGE_DELAY = Duration.ofSeconds(1);
+
+    /** Further requests for a spare are refused. */
+    private static final int MAX_WAITER_COUNT = 32;
+
+    private static final Duration MAX_WAIT = Duration.ofSeconds(3);
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Dialer dialer;
+    private final Directory directory;
+    private final Alarm alarm;
+    private final Backoff backoff;
+    private final List<Peer> spares = new ArrayList<>();
+    private final List<Waiter> waiters = new ArrayList<>(0);
+    private final List<Contact> dialed = new ArrayList<>(0);
+    private boolean sampling;
+
+    private record Waiter(ColorSet colors, Consumer<@Nullable Peer> callback) {}
+
+    SpareLinks(Host host, PeerTable peers, Dialer dialer, Directory directory) {
+        this.host = host;
+        this.peers = peers;
+        this.dialer = dialer;
+        this.directory = directory;
+        this.alarm = new Alarm(host.scheduler(), this::replenish);
+        this.backoff = new Backoff(Duration.ofMillis(100), Duration.ofMinutes(1), host.random());
+    }
+
+    /** Calls back, possibly inside this call, with a spare of one of {@code colors} or with null. */
+    void takeSpare(ColorSet colors, Consumer<@Nullable Peer> callback) {
+        Waiter waiter = new Waiter(colors, callback);
+        retrySoon();
+        if (serve(waiter)) {
+            return;
+        }
+        if (waiters.size() >= MAX_WAITER_COUNT) {
+            callback.accept(null);
+            return;
+        }
+        waiters.add(waiter);
+        host.scheduler().schedule(MAX_WAIT, () -> {
+            if (waiters.remove(waiter)) {
+                callback.accept(null);
+            }
+        });
+    }
+
+    void onPeerChanged(Peer peer) {
+        if (!peer.isOnRing() && spares.remove(peer)) {
+            peer.release(Interest.PRIVATE);
+            retrySoon();
+        }
+    }
+
+    void retrySoon() {
+        backoff.reset();
+        alarm.runWithin(0);
+    }
+
+    void discardAll() {
+        spares.forEach(peer -> peer.release(Interest.PRIVATE));
+        spares.clear();
+        retrySoon();
+    }
+
+    private boolean serve(Waiter waiter) {
+        List<Peer> eligible = spares.stream()
+                .filter(peer -> waiter.colors().contains(peer.getMember().color()) && !peer.isSuspected())
+                .toList();
+        if (eligible.isEmpty()) {
+            return false;
+        }
+        Peer peer = eligible.get(host.random().nextInt(eligible.size()));
+        spares.remove(peer);
+        waiter.callback().accept(peer);
+        peer.release(Interest.PRIVATE);
+        return true;
+    }
+
+    private void replenish() {
+        if (sampling || !peers.isOnRing() || listMissingColors().isEmpty()) {
+            return;
+        }
+        sampling = true;
+        directory.sampleContacts(contacts -> {
+            sampling = false;
+            for (Color color : listMissingColors()) {
+                if (ContactSampler.drawRelay(contacts, color, dialer::isDialable, host.random())
+                        instanceof Contact contact) {
+                    dialSpare(contact);
+                }
+            }
+            if (!listMissingColors().isEmpty()) {
+                alarm.runWithin(backoff.nextDelay());
+            }
+        });
+    }
+
+    private void dialSpare(Contact contact) {
+        dialed.add(contact);
+        Cancellable hedge = host.scheduler().schedule(DIAL_HEDGE_DELAY, () -> {
+            dialed.remove(contact);
+            alarm.runWithin(waiters.isEmpty() ? backoff.nextDelay() : Duration.ZERO);
+        });
+        dialer.connect(contact, peer -> {
+            hedge.cancel();
+            dialed.remove(contact);
+            if (peer != null && peer.isOnRing()) {
+                peer.hold(Interest.PRIVATE);
+                spares.add(peer);
+                serveWaiters();
+            }
+            if (!listMissingColors().isEmpty()) {
+                alarm.runWithin(backoff.nextDelay());
+            }
+        });
+    }
+
+    private void serveWaiters() {
+        for (Waiter waiter : List.copyOf(waiters)) {
+            if (serve(waiter)) {
+                waiters.remove(waiter);
+                retrySoon();
+            }
+        }
+    }
+
+    private List<Color> listMissingColors() {
+        int[] countByColor = new int[Color.COUNT];
+        spares.forEach(peer -> countByColor[peer.getMember().color().getIndex()]++);
+        dialed.forEach(contact -> countByColor[contact.color().getIndex()]++);
+        return Color.ALL.stream()
+                .filter(color -> color != peers.getSelf().color() && countByColor[color.getIndex()] < SPARES_PER_COLOR)
+                .toList();
+    }
+}

@@ -1,0 +1,166 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.Query.TunnelPosition;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.routing.Router;
+import org.zinder.zircon.core.support.TokenBucket;
+
+/** Opens this node's tunnels, and admits those of others. */
+public final class Tunnels {
+    /** Relays and exits close a tunnel at this age. Owners replace theirs well before. */
+    static final Duration MAX_TUNNEL_LIFETIME = Duration.ofMinutes(30);
+
+    /** A node carries about 60 tunnel hop ends. Past these limits it refuses new tunnels. */
+    private static final int MAX_SEGMENT_COUNT = 1024;
+
+    private static final int MAX_INBOUND_SEGMENTS_PER_PEER = 96;
+
+    /** Limits the handshakes and dials that peers can cause. */
+    private static final int ADMISSION_BURST = 400;
+
+    private static final int ADMISSIONS_PER_SECOND = 20;
+    private static final int MAX_OFFER_BYTES = 2048;
+
+    /** Growth by this factor makes earlier draws of guards and relays unrepresentative of the network. */
+    private static final double REDRAW_GROWTH = 1.5;
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Router router;
+    private final Listener listener;
+    private final SegmentTable segmentTable = new SegmentTable();
+    private final GuardSet guards;
+    private final SpareLinks spares;
+    private final Relay.Context relayContext;
+    private final TokenBucket admissionBudget;
+    private int sizeAtLastDraw;
+    private int lastNeighborCount;
+
+    /** Receives events that call for new tunnels. */
+    public interface Listener {
+        void onGuardsChanged();
+
+        /** The existing tunnels were drawn from a much smaller network. */
+        void onNetworkGrown();
+    }
+
+    public Tunnels(Host host, PeerTable peers, Dialer dialer, Router router, Directory directory, Listener listener) {
+        this.host = host;
+        this.peers = peers;
+        this.router = router;
+        this.listener = listener;
+        this.guards = new GuardSet(host, peers, dialer, directory, listener::onGuardsChanged);
+        this.spares = new SpareLinks(host, peers, dialer, directory);
+        this.relayContext = new Relay.Context(host, peers.getSelf().color(), segmentTable, guards, spares);
+        this.admissionBudget = new TokenBucket(host.scheduler(), ADMISSION_BURST, ADMISSIONS_PER_SECOND);
+    }
+
+    public void start(List<Contact> savedGuards, int savedSizePeak) {
+        sizeAtLastDraw = savedSizePeak;
+        guards.start(savedGuards);
+    }
+
+    public List<Contact> listGuardContacts() {
+        return guards.listContacts();
+    }
+
+    public List<Peer> listLinkedGuards() {
+        return guards.listLinked();
+    }
+
+    /** Calls back once, never inside this call, with a tunnel through {@code guard} or with null. */
+    public void openTunnel(Peer guard, Consumer<@Nullable Channel> callback) {
+        var _ = new Origin(host, segmentTable, peers.getSelf().color(), guard, callback);
+    }
+
+    public void onPeerChanged(Peer peer) {
+        guards.onPeerChanged(peer);
+        spares.onPeerChanged(peer);
+        if (peer.isClosed()) {
+            segmentTable.handleLinkClosed(peer);
+        }
+    }
+
+    /**
+     * The first nodes of a young network would be everyone's guards. As it grows, each guard is drawn again with the
+     * share of nodes that are new, which keeps the choice uniform.
+     */
+    public void onRingChanged(int neighborCount, int sizePeak) {
+        if (neighborCount > lastNeighborCount) {
+            guards.retrySoon();
+            spares.retrySoon();
+        }
+        lastNeighborCount = neighborCount;
+        if (sizeAtLastDraw == 0) {
+            sizeAtLastDraw = sizePeak;
+        } else if (sizePeak >= REDRAW_GROWTH * sizeAtLastDraw) {
+            guards.redraw(1 - (double) sizeAtLastDraw / sizePeak);
+            sizeAtLastDraw = sizePeak;
+            spares.discardAll();
+            listener.onNetworkGrown();
+        }
+    }
+
+    public void handleOpen(Peer sender, int tunnelId, Query.OpenTunnel query) {
+        if (!isAdmissible(sender, tunnelId, query)) {
+            refuse(sender, tunnelId);
+        } else if (query.position() == TunnelPosition.EXIT) {
+            openExit(sender, tunnelId, query.handshakeOffer());
+        } else if (segmentTable.claimOffer(query.handshakeOffer())) {
+            sender.send(new Message.Accepted(tunnelId), TrafficClass.CONTROL);
+            new Relay(relayContext, sender, tunnelId, query).extendTunnel();
+        } else {
+            refuse(sender, tunnelId);
+        }
+    }
+
+    public void handleFrame(Peer sender, Message.TunnelFrame frame) {
+        segmentTable.handleFrame(sender, frame);
+    }
+
+    public void handleClose(Peer sender, Message.TunnelClose close) {
+        segmentTable.handleClose(sender, close);
+    }
+
+    private boolean isAdmissible(Peer sender, int tunnelId, Query.OpenTunnel query) {
+        boolean fromOwnColor = sender.getMember().role() == Role.READER
+                || sender.getMember().color() == peers.getSelf().color();
+        return peers.isOnRing()
+                && fromOwnColor == (query.position() == TunnelPosition.STEM)
+                && query.handshakeOffer().getSizeBytes() <= MAX_OFFER_BYTES
+                && !segmentTable.hasInboundSegment(sender, tunnelId)
+                && segmentTable.countSegments() < MAX_SEGMENT_COUNT
+                && segmentTable.countInboundSegments(sender) < MAX_INBOUND_SEGMENTS_PER_PEER
+                && admissionBudget.tryAcquire();
+    }
+
+    private void openExit(Peer middle, int tunnelId, Opaque offer) {
+        Cryptography.Acceptance acceptance = host.cryptography().acceptHandshake(offer);
+        if (acceptance == null) {
+            refuse(middle, tunnelId);
+        } else {
+            var _ = new Exit(host.scheduler(), segmentTable, router, middle, tunnelId, acceptance.cipher());
+            middle.respond(tunnelId, new Answer.TunnelOpened(acceptance.answer()), TrafficClass.CONTROL);
+        }
+    }
+
+    private static void refuse(Peer sender, int tunnelId) {
+        sender.respond(tunnelId, FetchResult.RETRY_LATER, TrafficClass.CONTROL);
+    }
+}
