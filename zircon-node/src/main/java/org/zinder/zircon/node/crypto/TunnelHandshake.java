@@ -1,0 +1,128 @@
+package org.zinder.zircon.node.crypto;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.security.cert.CertificateException;
+import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.hpke.HPKE;
+import org.bouncycastle.crypto.hpke.HPKEContext;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
+import org.bouncycastle.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cryptography.Acceptance;
+import org.zinder.zircon.core.host.Cryptography.Established;
+import org.zinder.zircon.core.host.Cryptography.Handshake;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.identity.CertifiedKey;
+import org.zinder.zircon.node.identity.Credentials;
+import org.zinder.zircon.node.identity.SigningKey;
+
+/**
+ * One round trip of HPKE (RFC 9180) in base mode with the hybrid X-Wing KEM.
+ *
+ * <pre>
+ * offer  = version, fresh public key
+ * answer = encapsulation, Seal(exit certificate, Sign(domain, offer, encapsulation))
+ * </pre>
+ *
+ * A relay that substitutes its own offer obtains a signature that is useless for the reader's offer. A relay that
+ * answers the offer itself must present its own certificate, whose color the reader then checks.
+ */
+final class TunnelHandshake implements Handshake {
+    private static final byte VERSION = 1;
+    private static final int PUBLIC_KEY_SIZE_BYTES = 1216;
+    private static final int ENCAPSULATION_SIZE_BYTES = 1120;
+    private static final int PROOF_SIZE_BYTES = Credentials.CERTIFICATE_SIZE_BYTES + SigningKey.SIGNATURE_SIZE_BYTES;
+
+    static final int OFFER_SIZE_BYTES = 1 + PUBLIC_KEY_SIZE_BYTES;
+    static final int ANSWER_SIZE_BYTES = ENCAPSULATION_SIZE_BYTES + PROOF_SIZE_BYTES + FrameCipher.TAG_SIZE_BYTES;
+
+    private static final byte[] HPKE_INFO = "zircon 1 tunnel".getBytes(US_ASCII);
+    private static final byte[] SIGNATURE_DOMAIN = "zircon 1 tunnel exit\0".getBytes(US_ASCII);
+    private static final byte[] READER_KEY_LABEL = "reader to exit".getBytes(US_ASCII);
+    private static final byte[] EXIT_KEY_LABEL = "exit to reader".getBytes(US_ASCII);
+    private static final byte[] NO_ASSOCIATED_DATA = {};
+
+    private final Credentials credentials;
+    private final byte[] offer;
+
+    /** Null after success: a second cipher from the same answer would repeat the first one's nonces. */
+    private @Nullable AsymmetricCipherKeyPair keyPair;
+
+    TunnelHandshake(Credentials credentials) {
+        HPKE hpke = createHpke();
+        this.credentials = credentials;
+        this.keyPair = hpke.generatePrivateKey();
+        this.offer = Arrays.prepend(hpke.serializePublicKey(keyPair.getPublic()), VERSION);
+    }
+
+    /** The exit's side. Returns null if {@code offer} is malformed. */
+    static @Nullable Acceptance accept(byte[] offer, byte[] certificate, SigningKey signingKey) {
+        if (offer.length != OFFER_SIZE_BYTES || offer[0] != VERSION) {
+            return null;
+        }
+        HPKE hpke = createHpke();
+        try {
+            HPKEContextWithEncapsulation context =
+                    hpke.setupBaseS(hpke.deserializePublicKey(Arrays.copyOfRange(offer, 1, offer.length)), HPKE_INFO);
+            byte[] encapsulation = context.getEncapsulation();
+            byte[] signature = signingKey.sign(createTranscript(offer, encapsulation));
+            byte[] sealedProof = context.seal(NO_ASSOCIATED_DATA, Arrays.concatenate(certificate, signature));
+            return new Acceptance(
+                    Opaque.of(Arrays.concatenate(encapsulation, sealedProof)),
+                    exportCipher(context, EXIT_KEY_LABEL, READER_KEY_LABEL));
+        } catch (InvalidCipherTextException | IllegalArgumentException | IllegalStateException e) {
+            // The unchecked types report a non-canonical ML-KEM key and an X25519 point of small order.
+            return null;
+        }
+    }
+
+    @Override
+    public Opaque getOffer() {
+        return Opaque.of(offer);
+    }
+
+    @Override
+    public @Nullable Established finish(Opaque answer) {
+        if (keyPair == null || answer.getSizeBytes() != ANSWER_SIZE_BYTES) {
+            return null;
+        }
+        byte[] encapsulation = Arrays.copyOf(answer.getBytes(), ENCAPSULATION_SIZE_BYTES);
+        byte[] sealedProof = Arrays.copyOfRange(answer.getBytes(), ENCAPSULATION_SIZE_BYTES, ANSWER_SIZE_BYTES);
+        try {
+            HPKEContext context = createHpke().setupBaseR(encapsulation, keyPair, HPKE_INFO);
+            byte[] proof = context.open(NO_ASSOCIATED_DATA, sealedProof);
+            CertifiedKey exit = credentials.verifyEncoded(Arrays.copyOf(proof, Credentials.CERTIFICATE_SIZE_BYTES));
+            byte[] signature = Arrays.copyOfRange(proof, Credentials.CERTIFICATE_SIZE_BYTES, PROOF_SIZE_BYTES);
+            // Many people share a reader invite, so its certified color proves nothing about who holds the key.
+            if (exit.member().role() == Role.READER
+                    || !exit.key().verify(createTranscript(offer, encapsulation), signature)) {
+                return null;
+            }
+            keyPair = null;
+            return new Established(exit.member(), exportCipher(context, READER_KEY_LABEL, EXIT_KEY_LABEL));
+        } catch (InvalidCipherTextException
+                | CertificateException
+                | IllegalArgumentException
+                | IllegalStateException e) {
+            return null;
+        }
+    }
+
+    /** An {@link HPKE} object holds mutable digests, so handshakes cannot share one. */
+    static HPKE createHpke() {
+        return new HPKE(HPKE.mode_base, HPKE.kem_X_WING, HPKE.kdf_HKDF_SHA256, HPKE.aead_AES_GCM256);
+    }
+
+    private static byte[] createTranscript(byte[] offer, byte[] encapsulation) {
+        return Arrays.concatenate(SIGNATURE_DOMAIN, offer, encapsulation);
+    }
+
+    private static FrameCipher exportCipher(HPKEContext context, byte[] sendLabel, byte[] receiveLabel) {
+        return new FrameCipher(
+                context.export(sendLabel, FrameCipher.KEY_SIZE_BYTES),
+                context.export(receiveLabel, FrameCipher.KEY_SIZE_BYTES));
+    }
+}
