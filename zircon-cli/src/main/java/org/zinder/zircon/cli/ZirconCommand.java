@@ -61,6 +61,9 @@ public final class ZirconCommand {
         // Reading and publishing.
 
         // Running a node or a network.
+        subcommands.put("node", NodeCommand.class);
+        subcommands.put("status", StatusCommand.class);
+        subcommands.put("network", NetworkCommand.class);
 
         // Test clusters.
 

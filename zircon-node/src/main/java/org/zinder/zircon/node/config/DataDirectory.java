@@ -60,8 +60,8 @@ public record DataDirectory(Path path) {
         return path.resolve("state.json");
     }
 
-    public Path getChunkStoreFile() {
-        return path.resolve("chunks.db");
+    public Path getChunkStorePath() {
+        return path.resolve("chunks");
     }
 
     Path getVersionFile() {

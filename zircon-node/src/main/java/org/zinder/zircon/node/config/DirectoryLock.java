@@ -1,8 +1,6 @@
 package org.zinder.zircon.node.config;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import org.zinder.zircon.node.identity.PrivateFiles;
 
 /**
  * Exclusive ownership of a directory, which the operating system releases when the process dies. Owners compete for one
@@ -36,7 +35,7 @@ final class DirectoryLock implements Closeable {
         Path file = directory.toRealPath().resolve(FILE_NAME);
         synchronized (heldFiles) {
             if (!heldFiles.contains(file)) {
-                FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+                FileChannel channel = PrivateFiles.openForWriting(file);
                 if (channel.tryLock(OWNER_OFFSET, 1, false) != null) {
                     channel.lock(PROBE_OFFSET, 1, false);
                     heldFiles.add(file);

@@ -21,14 +21,20 @@ public record NodeConfig(
         long storageBytes,
         int uploadBytesPerSecond) {
 
-    public static final long DEFAULT_STORAGE_BYTES = 20_000_000_000L;
-    public static final int DEFAULT_UPLOAD_BYTES_PER_SECOND = 2_000_000;
+    public static final long DEFAULT_STORAGE_BYTES = Units.parseBytes(ConfigKey.STORAGE.getDefaultValue());
+    public static final int DEFAULT_UPLOAD_BYTES_PER_SECOND =
+            Math.toIntExact(Units.parseRate(ConfigKey.UPLOAD_LIMIT.getDefaultValue()));
 
     public NodeConfig {
+        requireLoopback(apiAddress);
+    }
+
+    static InetSocketAddress requireLoopback(InetSocketAddress apiAddress) {
         if (apiAddress.isUnresolved() || !apiAddress.getAddress().isLoopbackAddress()) {
-            throw new ConfigException("the API address must be a loopback address such as 127.0.0.1, but it is "
-                    + apiAddress.getHostString());
+            throw new ConfigException(
+                    "the API listens on loopback only; replace " + apiAddress.getHostString() + " with 127.0.0.1");
         }
+        return apiAddress;
     }
 
     /** Settings with free ports, for a node that lives as long as one command. */

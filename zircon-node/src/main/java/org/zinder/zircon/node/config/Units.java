@@ -50,17 +50,6 @@ public final class Units {
         return String.format(Locale.ROOT, unitIndex == 0 ? "%.0f %s" : "%.1f %s", value, DECIMAL_UNITS.get(unitIndex));
     }
 
-    /** Formats {@code bytes} so that {@link #parseBytes} returns the same value. */
-    static String formatExactBytes(long bytes) {
-        int unitIndex = 0;
-        long value = bytes;
-        while (value != 0 && value % 1000 == 0 && unitIndex < DECIMAL_UNITS.size() - 1) {
-            value /= 1000;
-            unitIndex++;
-        }
-        return value + DECIMAL_UNITS.get(unitIndex);
-    }
-
     private static boolean isBitRate(Matcher matcher, String text) {
         String unit = matcher.group("unit");
         if (!"b".equals(unit)) {

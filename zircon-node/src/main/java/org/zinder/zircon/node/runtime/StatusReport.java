@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.runtime;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.storage.StorageStatus;
@@ -27,6 +28,10 @@ public record StatusReport(
         StorageStatus storage,
         Bandwidth bandwidth,
         Map<String, Long> counters) {
+
+    static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
 
     /**
      * A condition that the operator should know about.

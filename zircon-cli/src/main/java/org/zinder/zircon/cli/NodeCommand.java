@@ -1,0 +1,88 @@
+package org.zinder.zircon.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.config.ConfigKey;
+import org.zinder.zircon.node.config.ConfigLoader;
+import org.zinder.zircon.node.runtime.StatusLog;
+import org.zinder.zircon.node.runtime.ZirconNode;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code zircon node}. */
+@Command(
+        description = "Run a node until Ctrl-C or SIGTERM.",
+        footer =
+                "%nThe first start saves the invite and these options in the data directory. Later, an option overrides"
+                        + " config.toml for one run.")
+final class NodeCommand implements Callable<Integer> {
+    private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+
+    private final Map<ConfigKey, String> options = new EnumMap<>(ConfigKey.class);
+
+    @Mixin
+    DataDirectoryOption dataDirectory = new DataDirectoryOption();
+
+    @Option(names = "--invite", paramLabel = "FILE", description = "The invite. Needed on the first start only.")
+    @Nullable
+    Path inviteFile;
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "UDP address for links. Default: 0.0.0.0:7477.")
+    void setListenAddress(String text) {
+        options.put(ConfigKey.LISTEN, text);
+    }
+
+    @Option(
+            names = "--api",
+            paramLabel = "HOST:PORT",
+            description = "Loopback address of the HTTP API. Default: 127.0.0.1 and a free port.")
+    void setApiAddress(String text) {
+        options.put(ConfigKey.API, text);
+    }
+
+    @Option(names = "--storage", paramLabel = "SIZE", description = "Disk space to donate. Default: 20GB.")
+    void setStorage(String text) {
+        options.put(ConfigKey.STORAGE, text);
+    }
+
+    @Option(names = "--upload-limit", paramLabel = "RATE", description = "Upload rate limit. Default: 2MB/s.")
+    void setUploadLimit(String text) {
+        options.put(ConfigKey.UPLOAD_LIMIT, text);
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ConfigLoader loader = new ConfigLoader(dataDirectory.getPath(), options);
+        try (ZirconNode node = ZirconNode.start(loader.load(inviteFile))) {
+            loader.createFileIfMissing();
+            Logger log = LoggerFactory.getLogger(NodeCommand.class);
+            CountDownLatch stopRequested = new CountDownLatch(1);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                stopRequested.countDown();
+                node.close();
+                log.info("Stopped");
+            }));
+            log.info(
+                    "Started: UDP {}, API {}, data directory {}",
+                    Addresses.format(node.getListenAddress()),
+                    node.getApiEndpoint().url(),
+                    dataDirectory.getPath());
+            StatusLog statusLog = new StatusLog();
+            do {
+                statusLog.logChanges(node.getStatus());
+            } while (!stopRequested.await(STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+        }
+        return ExitCode.SUCCESS.getValue();
+    }
+}

@@ -1,0 +1,106 @@
+package org.zinder.zircon.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.zinder.zircon.node.identity.PrivateFiles;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Reads and writes {@code config.toml}. */
+final class ConfigFile {
+    static final int MAX_SIZE_BYTES = 64 * 1024;
+
+    private final Path file;
+    private final String text;
+
+    private ConfigFile(Path file, String text) {
+        this.file = file;
+        this.text = text;
+    }
+
+    /** Returns the keys that {@code file} sets. A missing file sets none. */
+    static Map<ConfigKey, Setting> read(Path file) throws IOException {
+        if (!Files.exists(file)) {
+            return Map.of();
+        }
+        if (Files.size(file) > MAX_SIZE_BYTES) {
+            throw new ConfigException(file + " exceeds the limit of " + MAX_SIZE_BYTES + " bytes");
+        }
+        return new ConfigFile(file, new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "")).parseSettings();
+    }
+
+    /** Writes every key with its description. Keys without an entry in {@code values} are commented out. */
+    static void write(Path file, Map<ConfigKey, String> values) throws IOException {
+        StringBuilder text = new StringBuilder("""
+                # Zircon Vault node configuration. Restart the node after editing it.
+                # An option of 'zircon node' overrides the key of the same name for one run.
+                """);
+        for (ConfigKey key : ConfigKey.values()) {
+            String value = values.getOrDefault(key, key.getDefaultValue()).strip();
+            text.append("\n# " + key.getDescription() + "\n")
+                    .append(values.containsKey(key) ? "" : "# ")
+                    .append(key.getName() + " = \"" + value + "\"\n");
+        }
+        PrivateFiles.replace(file, text.toString().getBytes(UTF_8));
+    }
+
+    private Map<ConfigKey, Setting> parseSettings() {
+        Map<ConfigKey, Setting> settings = new EnumMap<>(ConfigKey.class);
+        for (Map.Entry<String, JsonNode> property : parseToml().properties()) {
+            String name = property.getKey();
+            String origin = describeLine(findLineNumber(name)) + ": " + name;
+            ConfigKey key = ConfigKey.find(name)
+                    .orElseThrow(() -> new ConfigException(origin + ": unknown key; the keys are " + listKeyNames()));
+            JsonNode value = property.getValue();
+            if (!value.isString() && !value.isNumber()) {
+                throw new ConfigException(origin + ": expected one value, such as \"" + key.getDefaultValue() + "\"");
+            }
+            if (settings.put(key, new Setting(value.asString(), origin)) != null) {
+                throw new ConfigException(origin + ": the key is set twice; delete one of the lines");
+            }
+        }
+        return settings;
+    }
+
+    private JsonNode parseToml() {
+        try {
+            return new TomlMapper().readTree(text);
+        } catch (JacksonException exception) {
+            TokenStreamLocation location = exception.getLocation();
+            throw new ConfigException(
+                    describeLine(location == null ? 0 : location.getLineNr()) + ": " + exception.getOriginalMessage()
+                            + "; the file must be UTF-8 and set each key once, as in: storage = \"20GB\"",
+                    exception);
+        }
+    }
+
+    /** The TOML parser keeps no positions. Returns 0 if no line starts with {@code name}. */
+    private int findLineNumber(String name) {
+        Pattern definition = Pattern.compile("[\\s\\[\"']*" + Pattern.quote(name) + "[\"']?\\s*[=.\\]]");
+        List<String> lines = text.lines().toList();
+        return IntStream.rangeClosed(1, lines.size())
+                .filter(number -> definition.matcher(lines.get(number - 1)).lookingAt())
+                .findFirst()
+                .orElse(0);
+    }
+
+    private String describeLine(int lineNumber) {
+        return lineNumber > 0 ? file + ", line " + lineNumber : file.toString();
+    }
+
+    private static String listKeyNames() {
+        return Arrays.stream(ConfigKey.values()).map(ConfigKey::getName).collect(Collectors.joining(", "));
+    }
+}

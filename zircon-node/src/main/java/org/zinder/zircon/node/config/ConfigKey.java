@@ -1,0 +1,40 @@
+package org.zinder.zircon.node.config;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The keys of {@code config.toml}. {@code zircon node} has an option of the same name for each. */
+public enum ConfigKey {
+    LISTEN("0.0.0.0:7477", "UDP address for links to other nodes. If you can, forward this port in your router."),
+    API("127.0.0.1:0", "Loopback address of the HTTP API and the web page. Port 0 selects a free port at each start."),
+    STORAGE("20GB", "Disk space to donate, such as \"20GB\" or \"7.5GiB\". A reader stores nothing."),
+    UPLOAD_LIMIT("2MB/s", "Upload rate, such as \"2MB/s\" or \"16Mbit/s\". Keep it below your connection's capacity.");
+
+    private final String defaultValue;
+    private final String description;
+
+    ConfigKey(String defaultValue, String description) {
+        this.defaultValue = defaultValue;
+        this.description = description;
+    }
+
+    /** Ignores case, and accepts an underscore for a hyphen. */
+    static Optional<ConfigKey> find(String name) {
+        return Arrays.stream(values())
+                .filter(key -> key.name().equalsIgnoreCase(name.replace('-', '_')))
+                .findFirst();
+    }
+
+    String getName() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    String getDefaultValue() {
+        return defaultValue;
+    }
+
+    String getDescription() {
+        return description;
+    }
+}

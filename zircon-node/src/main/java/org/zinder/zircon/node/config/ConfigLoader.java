@@ -1,0 +1,69 @@
+package org.zinder.zircon.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Combines command-line options, {@code config.toml} and the defaults, in that order of precedence. */
+public final class ConfigLoader {
+    static final long MIN_STORAGE_BYTES = 1_000_000;
+    static final long MIN_UPLOAD_BYTES_PER_SECOND = 32_000;
+
+    private final DataDirectory directory;
+    private final Map<ConfigKey, String> options;
+
+    public ConfigLoader(Path dataDirectory, Map<ConfigKey, String> options) {
+        this.directory = new DataDirectory(dataDirectory);
+        this.options = Map.copyOf(options);
+    }
+
+    /** Throws {@link ConfigException} for an unknown key or a bad value. */
+    public NodeConfig load(@Nullable Path inviteFile) throws IOException {
+        Map<ConfigKey, Setting> settings = new EnumMap<>(ConfigKey.class);
+        settings.putAll(ConfigFile.read(directory.getConfigFile()));
+        options.forEach((key, text) -> settings.put(key, new Setting(text, "--" + key.getName())));
+        return new NodeConfig(
+                directory.path(),
+                inviteFile,
+                parseValue(settings, ConfigKey.LISTEN, Addresses::parse),
+                parseValue(settings, ConfigKey.API, text -> NodeConfig.requireLoopback(Addresses.parse(text))),
+                parseValue(settings, ConfigKey.STORAGE, ConfigLoader::parseStorage),
+                parseValue(settings, ConfigKey.UPLOAD_LIMIT, ConfigLoader::parseUploadLimit));
+    }
+
+    /** Records the options in a new {@code config.toml}, so that a later start without them keeps the same limits. */
+    public void createFileIfMissing() throws IOException {
+        if (!Files.exists(directory.getConfigFile())) {
+            ConfigFile.write(directory.getConfigFile(), options);
+        }
+    }
+
+    private static <T> T parseValue(Map<ConfigKey, Setting> settings, ConfigKey key, Function<String, T> parser) {
+        return Objects.requireNonNullElse(settings.get(key), new Setting(key.getDefaultValue(), key.getName()))
+                .parse(parser);
+    }
+
+    private static long parseStorage(String text) {
+        long bytes = Units.parseBytes(text);
+        if (bytes < MIN_STORAGE_BYTES) {
+            throw new ConfigException("'" + text + "' is below the minimum of " + Units.formatBytes(MIN_STORAGE_BYTES)
+                    + "; write a size with its unit, such as 20GB");
+        }
+        return bytes;
+    }
+
+    private static int parseUploadLimit(String text) {
+        long bytesPerSecond = Units.parseRate(text);
+        if (bytesPerSecond < MIN_UPLOAD_BYTES_PER_SECOND) {
+            throw new ConfigException("'" + text + "' is below the minimum of "
+                    + Units.formatBytes(MIN_UPLOAD_BYTES_PER_SECOND) + "/s; write a rate with its unit, such as 2MB/s");
+        }
+        // One event loop cannot reach 2 GB/s, so clamping changes no behavior.
+        return Math.clamp(bytesPerSecond, 0, Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,138 @@
+package org.zinder.zircon.node.config;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/** A data directory that this process owns until {@link #close}. */
+public final class LockedDataDirectory implements Closeable {
+    private static final String FORMAT_VERSION = "1";
+    private static final int TOKEN_SIZE_BYTES = 32;
+
+    private final DataDirectory layout;
+    private final DirectoryLock lock;
+    private final Invite invite;
+    private final String apiToken;
+
+    private LockedDataDirectory(DataDirectory layout, DirectoryLock lock, Invite invite) throws IOException {
+        this.layout = layout;
+        this.lock = lock;
+        this.invite = invite;
+        Files.deleteIfExists(layout.getApiUrlFile());
+        checkFormatVersion();
+        storeInvite();
+        this.apiToken = loadOrCreateToken();
+    }
+
+    /**
+     * Locks {@code path}, creating it on the first start. Nothing is created if the invite is invalid.
+     *
+     * @param inviteFile null to use the directory's copy
+     */
+    public static LockedDataDirectory open(Path path, @Nullable Path inviteFile) throws IOException {
+        DataDirectory layout = new DataDirectory(path);
+        if (Files.exists(path) && !Files.isDirectory(path)) {
+            throw new ConfigException("data directory " + path + " is a file; choose another --data-dir");
+        }
+        if (inviteFile == null && Files.notExists(layout.getInviteFile())) {
+            throw new ConfigException("data directory " + path + " has no invite yet; pass one with --invite FILE");
+        }
+        Invite invite = Invite.read(inviteFile != null ? inviteFile : layout.getInviteFile());
+        PrivateFiles.createDirectories(path);
+        restrictIfEmpty(path);
+        DirectoryLock lock = DirectoryLock.acquire(path);
+        try {
+            return new LockedDataDirectory(layout, lock, invite);
+        } catch (IOException | RuntimeException exception) {
+            lock.close();
+            throw exception;
+        }
+    }
+
+    public DataDirectory getLayout() {
+        return layout;
+    }
+
+    public Invite getInvite() {
+        return invite;
+    }
+
+    /** The same at each start, so that scripts and metrics scrapers survive a restart. */
+    public String getApiToken() {
+        return apiToken;
+    }
+
+    /** Makes {@link DataDirectory#findEndpoint} return the API at {@code address}. */
+    public ApiEndpoint publishEndpoint(InetSocketAddress address) throws IOException {
+        URI url = URI.create("http://" + Addresses.format(address));
+        writeLine(layout.getApiUrlFile(), url.toString());
+        return new ApiEndpoint(url, apiToken);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lock) {
+            Files.deleteIfExists(layout.getApiUrlFile());
+        }
+    }
+
+    /** A directory with other contents keeps its permissions; each of the node's files is private regardless. */
+    private static void restrictIfEmpty(Path path) throws IOException {
+        PosixFileAttributeView view = Files.getFileAttributeView(path, PosixFileAttributeView.class);
+        try (Stream<Path> entries = Files.list(path)) {
+            if (view != null && entries.findAny().isEmpty()) {
+                view.setPermissions(PosixFilePermissions.fromString("rwx------"));
+            }
+        }
+    }
+
+    private void checkFormatVersion() throws IOException {
+        if (Files.notExists(layout.getVersionFile())) {
+            writeLine(layout.getVersionFile(), FORMAT_VERSION);
+        }
+        String version = Files.readString(layout.getVersionFile()).strip();
+        if (!version.equals(FORMAT_VERSION)) {
+            throw new ConfigException("data directory " + layout.path() + " has format version '" + version
+                    + "', but this release reads version " + FORMAT_VERSION + "; upgrade zircon");
+        }
+    }
+
+    /** The chunks and the guards belong to one identity. A new copy of its invite may bring other seeds. */
+    private void storeInvite() throws IOException {
+        Path file = layout.getInviteFile();
+        if (Files.exists(file) && !Invite.read(file).getMember().equals(invite.getMember())) {
+            throw new ConfigException("data directory " + layout.path() + " belongs to a different invite;"
+                    + " omit --invite to keep using that one, or choose another --data-dir");
+        }
+        invite.write(file);
+    }
+
+    private String loadOrCreateToken() throws IOException {
+        Path file = layout.getApiTokenFile();
+        String token = Files.exists(file) ? Files.readString(file).strip() : "";
+        if (token.isEmpty()) {
+            byte[] tokenBytes = new byte[TOKEN_SIZE_BYTES];
+            new SecureRandom().nextBytes(tokenBytes);
+            token = HexFormat.of().formatHex(tokenBytes);
+            writeLine(file, token);
+        }
+        return token;
+    }
+
+    private static void writeLine(Path file, String line) throws IOException {
+        PrivateFiles.replace(file, (line + "\n").getBytes(US_ASCII));
+    }
+}

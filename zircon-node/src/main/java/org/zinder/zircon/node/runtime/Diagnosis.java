@@ -1,0 +1,82 @@
+package org.zinder.zircon.node.runtime;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.zinder.zircon.core.NodeStatus;
+import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.runtime.StatusReport.Problem;
+
+/** The conditions that a status report explains to the operator, most serious first. */
+enum Diagnosis {
+    INVITE_CONFLICT(
+            "error",
+            "Another running node uses the same invite. Each node needs its own: stop one of them or ask for a new"
+                    + " invite."),
+    NO_PEERS(
+            "error",
+            "No seed or known peer answers. Either this machine is offline, a firewall blocks outgoing UDP, the seeds"
+                    + " are down, or the invite belongs to another network."),
+    CUT_OFF(
+            "error",
+            "This node sees far fewer nodes than it used to, so it is probably cut off from most of the network. Until"
+                    + " they return it serves what it holds, but confirms no insert and reports nothing as missing."),
+    NETWORK_TOO_SMALL(
+            "warning",
+            "The network is too small. It needs at least 16 reachable volunteers or publishers; start more nodes."),
+    NOT_REACHABLE(
+            "warning",
+            "Other nodes cannot reach this one, so it can read but stores nothing. Forward its UDP port in your router"
+                    + " and allow it in your firewall."),
+    DISK_FULL(
+            "info",
+            "The donated disk space is full, so this node covers fewer keys. Nothing is lost; raise 'storage' to hold"
+                    + " more."),
+    JOINING("info", "Joining the network."),
+    CATCHING_UP("info", "Catching up with its neighbors on which chunks it should hold. No action is needed."),
+    NO_TUNNELS("info", "Building tunnels. Fetches answer retry-later until one is ready.");
+
+    /** A join normally completes within this time, so missing links or reachability are not reported earlier. */
+    private static final Duration JOIN_GRACE_PERIOD = Duration.ofSeconds(15);
+
+    private static final int MIN_NETWORK_SIZE = 16;
+
+    private final String severity;
+    private final String message;
+
+    Diagnosis(String severity, String message) {
+        this.severity = severity;
+        this.message = message;
+    }
+
+    static List<Problem> findProblems(NodeStatus status, Duration uptime) {
+        List<Problem> problems = new ArrayList<>();
+        for (Diagnosis diagnosis : values()) {
+            if (diagnosis.appliesTo(status, uptime.compareTo(JOIN_GRACE_PERIOD) < 0)) {
+                problems.add(
+                        new Problem(StatusReport.formatConstant(diagnosis), diagnosis.severity, diagnosis.message));
+            }
+        }
+        return problems;
+    }
+
+    private boolean appliesTo(NodeStatus status, boolean isNew) {
+        boolean hasLinks = status.links().total() > 0;
+        boolean isSettled = hasLinks && !isNew;
+        boolean donatesDisk = status.role() != Role.READER;
+        boolean isReachable = status.reachability() != Reachability.NONE;
+        return switch (this) {
+            case INVITE_CONFLICT -> status.inviteConflict();
+            case NO_PEERS -> !hasLinks && !isNew;
+            case CUT_OFF -> isSettled && !status.networkIntact() && status.networkSize() > 0;
+            case NETWORK_TOO_SMALL -> isSettled && status.networkSize() > 0 && status.networkSize() < MIN_NETWORK_SIZE;
+            case NOT_REACHABLE -> isSettled && donatesDisk && !isReachable;
+            case DISK_FULL -> donatesDisk && status.storage().full();
+            case JOINING -> isNew && !status.ready();
+            case CATCHING_UP ->
+                isSettled && donatesDisk && isReachable && !status.storage().synced();
+            case NO_TUNNELS -> isSettled && status.tunnelCount() == 0;
+        };
+    }
+}

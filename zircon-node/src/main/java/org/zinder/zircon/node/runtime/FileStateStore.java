@@ -1,0 +1,131 @@
+package org.zinder.zircon.node.runtime;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.config.ConfigException;
+import org.zinder.zircon.node.identity.PrivateFiles;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Keeps the saved state in a JSON file. Saves that arrive during a write collapse into the latest one. */
+final class FileStateStore implements StateStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileStateStore.class);
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .build();
+
+    private final Path file;
+    private final Executor diskExecutor;
+    private final @Nullable SavedState initialState;
+    private final AtomicReference<@Nullable SavedState> unwrittenState = new AtomicReference<>();
+
+    FileStateStore(Path file, Executor diskExecutor) throws IOException {
+        this.file = file;
+        this.diskExecutor = diskExecutor;
+        this.initialState = Files.exists(file) ? readState(file) : null;
+    }
+
+    /** A damaged file is not ignored: starting without it would replace the guards and disable the size test. */
+    private static SavedState readState(Path file) throws IOException {
+        try {
+            StoredState stored = JSON.readValue(Files.readAllBytes(file), StoredState.class);
+            if (stored == null) {
+                throw new ConfigException("expected a JSON object");
+            }
+            return stored.toSavedState();
+        } catch (JacksonException | IllegalArgumentException exception) {
+            throw new ConfigException(
+                    file + " is damaged; delete it, and the node will rejoin through the seeds", exception);
+        }
+    }
+
+    @Override
+    public @Nullable SavedState load() {
+        return initialState;
+    }
+
+    @Override
+    public void save(SavedState state) {
+        if (unwrittenState.getAndSet(state) == null) {
+            diskExecutor.execute(this::writeLatestState);
+        }
+    }
+
+    /** Returns once the latest state is on disk. */
+    @Override
+    public void close() {
+        writeLatestState();
+    }
+
+    private synchronized void writeLatestState() {
+        SavedState state = unwrittenState.getAndSet(null);
+        if (state == null) {
+            return;
+        }
+        try {
+            PrivateFiles.replace(file, JSON.writeValueAsBytes(StoredState.from(state)));
+        } catch (IOException exception) {
+            LOG.warn("Cannot write {}: {}", file, exception.toString());
+        }
+    }
+
+    record StoredState(int color, int networkSizePeak, List<StoredContact> guards, List<StoredContact> knownPeers) {
+        static StoredState from(SavedState state) {
+            return new StoredState(
+                    state.color().getIndex(),
+                    state.networkSizePeak(),
+                    state.guards().stream().map(StoredContact::from).toList(),
+                    state.knownPeers().stream().map(StoredContact::from).toList());
+        }
+
+        SavedState toSavedState() {
+            return new SavedState(
+                    decodeColor(color),
+                    guards.stream().map(StoredContact::toContact).toList(),
+                    knownPeers.stream().map(StoredContact::toContact).toList(),
+                    networkSizePeak);
+        }
+    }
+
+    record StoredContact(
+            long location, long idSuffix, int color, String address, int uplinkBytesPerSecond, boolean needsHolePunch) {
+        static StoredContact from(Contact contact) {
+            return new StoredContact(
+                    contact.id().location(),
+                    contact.id().suffix(),
+                    contact.color().getIndex(),
+                    Addresses.format(contact.address()),
+                    contact.uplinkBytesPerSecond(),
+                    contact.needsHolePunch());
+        }
+
+        Contact toContact() {
+            return new Contact(
+                    new NodeId(location, idSuffix),
+                    decodeColor(color),
+                    Addresses.parse(address),
+                    uplinkBytesPerSecond,
+                    needsHolePunch);
+        }
+    }
+
+    private static Color decodeColor(int index) {
+        if (index < 0 || index >= Color.COUNT) {
+            throw new ConfigException("color " + index + " is out of range");
+        }
+        return Color.ALL.get(index);
+    }
+}

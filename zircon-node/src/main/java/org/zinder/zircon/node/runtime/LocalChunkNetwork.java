@@ -1,0 +1,161 @@
+package org.zinder.zircon.node.runtime;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.node.transfer.ChunkNetwork;
+
+/** Hands requests from any thread to the node's thread. Once the node stops, every request answers retry-later. */
+final class LocalChunkNetwork implements ChunkNetwork {
+    private final Executor nodeThread;
+    private final Supplier<ChunkSession> sessionFactory;
+    private final boolean canInsert;
+    private final Session sharedSession;
+
+    /** Bounded by the callers, each of which limits its requests in flight. */
+    private final Set<Request<?>> pendingRequests = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean stopped;
+
+    /** Both suppliers are called on {@code nodeThread}. */
+    LocalChunkNetwork(
+            Executor nodeThread,
+            Supplier<ChunkSession> sessionFactory,
+            Supplier<ChunkSession> sharedSessionSupplier,
+            boolean canInsert) {
+        this.nodeThread = nodeThread;
+        this.sessionFactory = sessionFactory;
+        this.canInsert = canInsert;
+        this.sharedSession = new LocalSession(sharedSessionSupplier) {
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public Session openSession() {
+        return new LocalSession(sessionFactory);
+    }
+
+    @Override
+    public Session getSharedSession() {
+        return sharedSession;
+    }
+
+    @Override
+    public boolean canInsert() {
+        return canInsert;
+    }
+
+    void stop() {
+        stopped = true;
+        List.copyOf(pendingRequests).forEach(Request::refuse);
+    }
+
+    private static final class Request<T> {
+        final CompletableFuture<T> future = new CompletableFuture<>();
+        final LocalSession session;
+        private final T refusal;
+
+        Request(LocalSession session, T refusal) {
+            this.session = session;
+            this.refusal = refusal;
+        }
+
+        void refuse() {
+            future.complete(refusal);
+        }
+    }
+
+    /** The fields belong to the node's thread. */
+    private class LocalSession implements Session {
+        private final Supplier<ChunkSession> opener;
+        private @Nullable ChunkSession coreSession;
+        private boolean closed;
+
+        LocalSession(Supplier<ChunkSession> opener) {
+            this.opener = opener;
+        }
+
+        @Override
+        public CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency) {
+            return submit(FetchResult.RETRY_LATER, (session, callback) -> session.fetch(key, urgency, callback));
+        }
+
+        @Override
+        public CompletableFuture<Boolean> insert(Chunk chunk) {
+            if (!canInsert) {
+                return CompletableFuture.failedFuture(new IllegalStateException("inserting needs a publisher invite"));
+            }
+            return submit(false, (session, callback) -> session.insert(chunk, callback));
+        }
+
+        @Override
+        public CompletableFuture<Answer> countReplicas(ChunkKey key) {
+            return submit(FetchResult.RETRY_LATER, (session, callback) -> session.countReplicas(key, callback));
+        }
+
+        @Override
+        public void close() {
+            nodeThread.execute(() -> {
+                closed = true;
+                for (Request<?> request : pendingRequests) {
+                    if (request.session == this) {
+                        request.future.cancel(false);
+                    }
+                }
+                if (coreSession != null) {
+                    coreSession.close();
+                    coreSession = null;
+                }
+            });
+        }
+
+        private <T> CompletableFuture<T> submit(T refusal, BiFunction<ChunkSession, Consumer<T>, Cancellable> call) {
+            Request<T> request = new Request<>(this, refusal);
+            pendingRequests.add(request);
+            var _ = request.future.whenComplete((_, _) -> pendingRequests.remove(request));
+            if (stopped) {
+                request.refuse();
+            } else {
+                nodeThread.execute(() -> startRequest(request, call));
+            }
+            return request.future;
+        }
+
+        private <T> void startRequest(Request<T> request, BiFunction<ChunkSession, Consumer<T>, Cancellable> call) {
+            if (closed) {
+                request.future.cancel(false);
+            }
+            if (request.future.isDone()) {
+                return;
+            }
+            try {
+                if (coreSession == null) {
+                    coreSession = opener.get();
+                }
+                Cancellable pending = call.apply(coreSession, request.future::complete);
+                var _ = request.future.whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        nodeThread.execute(pending::cancel);
+                    }
+                });
+            } catch (RuntimeException exception) {
+                request.refuse();
+                throw exception;
+            }
+        }
+    }
+}

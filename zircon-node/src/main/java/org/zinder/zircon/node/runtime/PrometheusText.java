@@ -1,0 +1,91 @@
+package org.zinder.zircon.node.runtime;
+
+import java.util.TreeMap;
+
+/** Renders a status report in the Prometheus text format. The only label takes the values of {@link Diagnosis}. */
+final class PrometheusText {
+    private final StringBuilder text = new StringBuilder();
+
+    private PrometheusText() {}
+
+    static String render(StatusReport report) {
+        PrometheusText output = new PrometheusText();
+        output.addNetwork(report);
+        output.addStorage(report);
+        output.addProblems(report);
+        output.addCounter(
+                "sent_bytes", "UDP payload bytes sent.", report.bandwidth().sentBytes());
+        output.addCounter(
+                "received_bytes",
+                "UDP payload bytes received.",
+                report.bandwidth().receivedBytes());
+        new TreeMap<>(report.counters())
+                .forEach((name, value) -> output.addCounter(name, "Count of " + name.replace('_', ' ') + ".", value));
+        return output.text.toString();
+    }
+
+    private void addNetwork(StatusReport report) {
+        addGauge("ready", "1 if the node can fetch.", report.ready());
+        addGauge("uptime_seconds", "Time since the node started.", report.uptimeSeconds());
+        addGauge("links", "Open links.", report.links().total());
+        addGauge("ring_links", "Links to ring neighbors.", report.links().ring());
+        addGauge(
+                "routing_links",
+                "Links used for greedy routing.",
+                report.links().routing());
+        addGauge("guard_links", "Links to this node's guards.", report.links().guard());
+        addGauge("tunnels", "Ready tunnels.", report.tunnelCount());
+        addGauge("network_size", "Estimated number of ring nodes.", report.networkSize());
+        addGauge("network_intact", "0 if the node seems cut off from most of the network.", report.networkIntact());
+        addGauge(
+                "upload_limit_bytes_per_second",
+                "Configured upload limit.",
+                report.bandwidth().uploadLimitBytesPerSecond());
+    }
+
+    private void addStorage(StatusReport report) {
+        addGauge(
+                "storage_synced",
+                "1 if the node has reconciled with its neighbors.",
+                report.storage().synced());
+        addGauge("storage_chunks", "Stored chunks.", report.storage().chunkCount());
+        addGauge("storage_used_bytes", "Disk space in use.", report.storage().usedBytes());
+        addGauge("storage_capacity_bytes", "Disk quota.", report.storage().capacityBytes());
+        addGauge(
+                "repair_backlog_chunks",
+                "Chunks that the node has yet to pull.",
+                report.storage().repairBacklogCount());
+    }
+
+    private void addProblems(StatusReport report) {
+        addHeader("problem", "gauge", "1 while the status report lists this problem.");
+        for (Diagnosis diagnosis : Diagnosis.values()) {
+            String code = StatusReport.formatConstant(diagnosis);
+            boolean isPresent = report.problems().stream()
+                    .anyMatch(problem -> problem.code().equals(code));
+            addSample("problem{code=\"" + code + "\"}", isPresent ? 1 : 0);
+        }
+    }
+
+    private void addGauge(String name, String help, boolean value) {
+        addGauge(name, help, value ? 1 : 0);
+    }
+
+    private void addGauge(String name, String help, long value) {
+        addHeader(name, "gauge", help);
+        addSample(name, value);
+    }
+
+    private void addCounter(String name, String help, long value) {
+        addHeader(name + "_total", "counter", help);
+        addSample(name + "_total", value);
+    }
+
+    private void addHeader(String name, String type, String help) {
+        text.append("# HELP zircon_" + name + " " + help + "\n# TYPE zircon_" + name + " " + type + "\n");
+    }
+
+    private void addSample(String series, long value) {
+        text.append("zircon_" + series + " " + value + "\n");
+    }
+}

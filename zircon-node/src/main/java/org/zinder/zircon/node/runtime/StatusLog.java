@@ -1,0 +1,36 @@
+package org.zinder.zircon.node.runtime;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.node.runtime.StatusReport.Problem;
+
+/** Logs what changed between consecutive status reports. */
+public final class StatusLog {
+    private static final Logger LOG = LoggerFactory.getLogger(StatusLog.class);
+
+    private List<Problem> previousProblems = List.of();
+    private boolean wasReady;
+
+    public void logChanges(StatusReport report) {
+        for (Problem problem : report.problems()) {
+            if (previousProblems.contains(problem)) {
+                continue;
+            }
+            if (problem.severity().equals("info")) {
+                LOG.info("{}", problem.message());
+            } else {
+                LOG.warn("{}", problem.message());
+            }
+        }
+        if (report.ready() && !wasReady) {
+            LOG.info(
+                    "Ready as a {}: {} links, about {} nodes",
+                    report.role(),
+                    report.links().total(),
+                    report.networkSize());
+        }
+        previousProblems = report.problems();
+        wasReady = report.ready();
+    }
+}

@@ -1,0 +1,124 @@
+package org.zinder.zircon.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigLoaderTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void optionOverridesFileAndFileOverridesDefault() throws IOException {
+        writeConfig("storage = \"5GB\"\nupload-limit = \"1MB/s\"\n");
+
+        NodeConfig config = new ConfigLoader(directory, Map.of(ConfigKey.STORAGE, "7GB")).load(null);
+
+        assertThat(config.storageBytes()).isEqualTo(7_000_000_000L);
+        assertThat(config.uploadBytesPerSecond()).isEqualTo(1_000_000);
+        assertThat(config.listenAddress()).isEqualTo(new InetSocketAddress("0.0.0.0", 7477));
+    }
+
+    @Test
+    void optionsOfTheFirstStartPersistAndLaterOnesDoNot() throws IOException {
+        ConfigLoader firstStart =
+                new ConfigLoader(directory, Map.of(ConfigKey.STORAGE, "5GB", ConfigKey.LISTEN, "[::1]:9"));
+        firstStart.createFileIfMissing();
+        new ConfigLoader(directory, Map.of(ConfigKey.STORAGE, "6GB")).createFileIfMissing();
+
+        assertThat(loadConfig()).isEqualTo(firstStart.load(null));
+        assertThat(loadConfig().storageBytes()).isEqualTo(5_000_000_000L);
+    }
+
+    @Test
+    void readsFileSavedByNotepad() throws IOException {
+        writeConfig("\uFEFF# mine\r\nUpload_Limit = '16 Mbit/s'\r\nstorage = 3_000_000_000");
+
+        assertThat(loadConfig().uploadBytesPerSecond()).isEqualTo(2_000_000);
+        assertThat(loadConfig().storageBytes()).isEqualTo(3_000_000_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            storge = "5GB"             | listen, api, storage, upload-limit
+            [node]                     | unknown key
+            storage = 5GB              | storage = "20GB"
+            storage = 20               | below the minimum
+            storage = "1,5GB"          | such as 20GB
+            storage = ["5GB"]          | expected one value
+            upload-limit = "0MB/s"     | below the minimum
+            listen = "7000"            | HOST:PORT
+            listen = "127.0.0.1:70000" | 65535
+            api = "0.0.0.0:8000"       | loopback only
+            """)
+    void errorNamesTheLineAndTheFix(String line, String expectedFix) throws IOException {
+        writeConfig("# comment\n\n" + line + "\n");
+
+        assertThatThrownBy(this::loadConfig)
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll("config.toml, line 3", expectedFix);
+    }
+
+    @Test
+    void refusesOversizedFile() throws IOException {
+        writeConfig("#".repeat(ConfigFile.MAX_SIZE_BYTES + 1));
+
+        assertThatThrownBy(this::loadConfig).isInstanceOf(ConfigException.class).hasMessageContaining("limit");
+    }
+
+    @Test
+    void mutatedFileLoadsOrThrowsConfigException() throws IOException {
+        List<String> fragments = List.of(
+                "\"",
+                "'",
+                "[",
+                "]",
+                "{",
+                "}",
+                "=",
+                ".",
+                "\\",
+                "\n",
+                "\0",
+                "1e999",
+                "-",
+                "nan",
+                "é",
+                "1979-05-27",
+                "[".repeat(5000));
+        Random random = new Random(1);
+        int refusedCount = 0;
+        for (int trial = 0; trial < 500; trial++) {
+            StringBuilder text = new StringBuilder("storage = \"5GB\"\nupload-limit = 2000000\n");
+            int offset = random.nextInt(text.length());
+            text.replace(offset, offset + random.nextInt(8), fragments.get(random.nextInt(fragments.size())));
+            writeConfig(text.toString());
+            try {
+                assertThat(loadConfig().storageBytes()).isGreaterThanOrEqualTo(ConfigLoader.MIN_STORAGE_BYTES);
+            } catch (ConfigException refusal) {
+                assertThat(refusal).hasMessageContaining("config.toml");
+                refusedCount++;
+            }
+        }
+        assertThat(refusedCount).isPositive();
+    }
+
+    private void writeConfig(String text) throws IOException {
+        Files.writeString(directory.resolve("config.toml"), text);
+    }
+
+    private NodeConfig loadConfig() throws IOException {
+        return new ConfigLoader(directory, Map.of()).load(null);
+    }
+}

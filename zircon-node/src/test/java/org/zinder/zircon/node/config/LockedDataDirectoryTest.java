@@ -1,0 +1,94 @@
+package org.zinder.zircon.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.identity.Invite;
+
+class LockedDataDirectoryTest {
+    private static final InetSocketAddress ADDRESS = new InetSocketAddress("127.0.0.1", 9);
+
+    private final Authority authority = Authority.createInMemory(List.of(ADDRESS), 12);
+    private final Invite invite = authority.mintInvite(Role.VOLUNTEER);
+    private Path path;
+    private Path inviteFile;
+
+    @BeforeEach
+    void writeInvite(@TempDir Path directory) throws IOException {
+        path = directory.resolve("data");
+        inviteFile = directory.resolve("volunteer.invite");
+        invite.write(inviteFile);
+    }
+
+    @Test
+    void secondStartNeedsNoInviteFileAndKeepsTheToken() throws IOException {
+        String token;
+        try (LockedDataDirectory first = LockedDataDirectory.open(path, inviteFile)) {
+            token = first.getApiToken();
+        }
+        Files.delete(inviteFile);
+
+        try (LockedDataDirectory second = LockedDataDirectory.open(path, null)) {
+            assertThat(second.getInvite().getMember()).isEqualTo(invite.getMember());
+            assertThat(second.getApiToken()).isEqualTo(token).hasSize(64);
+        }
+    }
+
+    @Test
+    void refusesDifferentInviteAndKeepsTheStoredOne() throws IOException {
+        LockedDataDirectory.open(path, inviteFile).close();
+        authority.mintInvite(Role.VOLUNTEER).write(inviteFile);
+
+        assertThatThrownBy(() -> LockedDataDirectory.open(path, inviteFile))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("different invite");
+        try (LockedDataDirectory reopened = LockedDataDirectory.open(path, null)) {
+            assertThat(reopened.getInvite().getMember()).isEqualTo(invite.getMember());
+        }
+    }
+
+    @Test
+    void invalidInviteCreatesNothing() throws IOException {
+        Files.writeString(inviteFile, "hello");
+
+        assertThatThrownBy(() -> LockedDataDirectory.open(path, inviteFile))
+                .isInstanceOf(IllegalArgumentException.class);
+        assertThat(path).doesNotExist();
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() throws IOException {
+        LockedDataDirectory.open(path, inviteFile).close();
+        Files.writeString(path.resolve("format-version"), "2\n");
+
+        assertThatThrownBy(() -> LockedDataDirectory.open(path, null)).hasMessageContaining("format version '2'");
+    }
+
+    @Test
+    void secondOwnerIsRefusedAndLeavesTheEndpointIntact() throws IOException {
+        try (LockedDataDirectory owner = LockedDataDirectory.open(path, inviteFile)) {
+            ApiEndpoint endpoint = owner.publishEndpoint(ADDRESS);
+
+            assertThatThrownBy(() -> LockedDataDirectory.open(path, null)).hasMessageContaining("locked");
+            assertThat(new DataDirectory(path).findEndpoint()).contains(endpoint);
+        }
+    }
+
+    @Test
+    void endpointLeftByCrashIsIgnored() throws IOException {
+        LockedDataDirectory.open(path, inviteFile).close();
+        Files.writeString(path.resolve("api-url"), "http://127.0.0.1:9\n");
+
+        assertThat(new DataDirectory(path).findEndpoint()).isEmpty();
+    }
+}

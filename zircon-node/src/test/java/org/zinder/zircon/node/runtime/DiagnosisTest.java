@@ -1,0 +1,59 @@
+package org.zinder.zircon.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinder.zircon.core.NodeStatus;
+import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.storage.StorageStatus;
+
+class DiagnosisTest {
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # role, uptime, links, size, reachability, condition, expected codes
+            VOLUNTEER, 60, 30, 100, DIRECT, healthy,   ''
+            READER,    60,  4, 100, NONE,   unsynced,  ''
+            VOLUNTEER,  1,  0,   0, NONE,   unsynced,  joining
+            VOLUNTEER, 60,  0,   0, NONE,   unsynced,  no_peers
+            VOLUNTEER, 60,  4, 100, NONE,   unsynced,  not_reachable
+            VOLUNTEER, 60,  7,   8, DIRECT, healthy,   network_too_small
+            VOLUNTEER, 60, 30, 100, DIRECT, unsynced,  catching_up
+            VOLUNTEER, 60, 30, 100, DIRECT, full,      disk_full
+            VOLUNTEER, 60, 30, 100, DIRECT, cut,       cut_off
+            PUBLISHER, 60, 30, 100, DIRECT, conflict,  invite_conflict
+            PUBLISHER, 60, 30, 100, DIRECT, no-tunnel, no_tunnels
+            """)
+    void reportsOnlyTheProblemThatApplies(
+            Role role,
+            int uptimeSeconds,
+            int linkCount,
+            int networkSize,
+            Reachability reachability,
+            String condition,
+            String expectedCodes) {
+        NodeStatus status = new NodeStatus(
+                linkCount > 0,
+                role,
+                Color.RED,
+                reachability,
+                new NodeStatus.Links(linkCount, 0, 0, 0),
+                linkCount == 0 || condition.equals("no-tunnel") ? 0 : 4,
+                networkSize,
+                !condition.equals("cut"),
+                condition.equals("conflict"),
+                new StorageStatus(!condition.equals("unsynced"), condition.equals("full"), 0, 0, 0, 0),
+                Map.of());
+
+        assertThat(String.join(
+                        " ",
+                        Diagnosis.findProblems(status, Duration.ofSeconds(uptimeSeconds)).stream()
+                                .map(StatusReport.Problem::code)
+                                .toList()))
+                .isEqualTo(expectedCodes);
+    }
+}
