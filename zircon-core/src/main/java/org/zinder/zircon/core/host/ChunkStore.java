@@ -1,15 +1,54 @@
 package org.zinder.zircon.core.host;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.StampedChunk;
 
-/** The node's durable chunks. */
+/**
+ * The node's durable chunks. Every callback runs exactly once, and queries see fsynced chunks only. The store never
+ * evicts. A query that fails calls back as if the store were empty, after it has increased {@link #getFaultCount}.
+ * Callers bound the number of pending operations.
+ */
 public interface ChunkStore {
-    /** Calls back with the verified chunk, or with null if it is absent or corrupt. */
+    /** Calls back with the verified chunk, or with null if it is absent. A corrupt chunk is deleted and is a fault. */
     void read(ChunkKey key, Consumer<@Nullable StampedChunk> callback);
 
-    /** Calls back with true only after the chunk is fsynced. */
+    /** Looks {@code key} up in the index, without reading the chunk. */
+    void contains(ChunkKey key, Consumer<Boolean> callback);
+
+    /**
+     * Calls back with true only after the chunk is fsynced, also if it was already stored. Calls back with false if it
+     * would exceed the capacity or the write fails.
+     */
     void write(StampedChunk stampedChunk, Consumer<Boolean> callback);
+
+    /** Deletes the chunk if it is stored. The deletion need not be durable. */
+    void delete(ChunkKey key, Runnable callback);
+
+    /** Lists the first {@code maxCount} keys in {@code arc}, clockwise from its start and in key order otherwise. */
+    void listKeys(Arc arc, int maxCount, Consumer<List<ChunkKey>> callback);
+
+    /** Passes every key in {@code arc} to a {@link KeySummary.Accumulator}. A scan must not delay reads for long. */
+    void summarize(Arc arc, int partCount, Consumer<List<KeySummary>> callback);
+
+    long getChunkCount();
+
+    /** The sum of {@link #getCostBytes} over the stored chunks. */
+    long getUsedBytes();
+
+    /** The limit of {@link #getUsedBytes}. It decreases while the file system has less space than the quota. */
+    long getCapacityBytes();
+
+    /** Increases whenever the store loses a chunk other than by {@link #delete}, or fails to answer a query. */
+    long getFaultCount();
+
+    /** The bytes that a chunk costs to store and to repair. In the simulator one key represents many chunks. */
+    default long getCostBytes(ChunkKey key) {
+        return Chunk.SIZE_BYTES;
+    }
 }

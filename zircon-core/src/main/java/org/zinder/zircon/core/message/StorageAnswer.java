@@ -1,6 +1,52 @@
 package org.zinder.zircon.core.message;
 
+import java.util.List;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.StampedChunk;
+
 /** An answer to a {@link StorageQuery}. */
 public sealed interface StorageAnswer extends Answer {
     record Stored() implements StorageAnswer {}
+
+    record Copy(StampedChunk stampedChunk) implements StorageAnswer {}
+
+    /** The repair upload queue is full. */
+    record Busy() implements StorageAnswer {}
+
+    /** What one node knows of one key. */
+    enum KeyState implements StorageAnswer {
+        /** It has a durable copy and does not intend to evict it. */
+        COMMITTED,
+        /** It has a durable copy outside its advertised radius, which it evicts once others have enough. */
+        SURPLUS,
+        /** It has a copy but is not in the key's neighborhood, so the copy is no replica. */
+        DISTANT,
+        /** It has no copy, but a neighbor listed the key. */
+        LISTED,
+        /** It is synced for the key's location, and neither has nor lists the key. */
+        DENIED,
+        /** It has no copy and abstains. */
+        UNKNOWN;
+
+        public boolean hasCopy() {
+            return isReplica() || this == DISTANT;
+        }
+
+        public boolean isReplica() {
+            return this == COMMITTED || this == SURPLUS;
+        }
+    }
+
+    /**
+     * The receiver's keys in an arc. Both lists are empty if it has none or the same as the sender.
+     *
+     * @param radius as in {@link StorageNotice.Range}
+     * @param keys all keys in clockwise order, if there are at most {@link #MAX_KEY_COUNT}
+     * @param parts otherwise, the summaries of {@link #PART_COUNT} equal parts of the arc
+     */
+    record Comparison(long radius, List<ChunkKey> keys, List<KeySummary> parts) implements StorageAnswer {
+        public static final int MAX_KEY_COUNT = 1000;
+        public static final int PART_COUNT = 64;
+    }
 }

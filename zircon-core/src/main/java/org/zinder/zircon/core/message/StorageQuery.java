@@ -1,9 +1,32 @@
 package org.zinder.zircon.core.message;
 
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /** A query from one ring neighbor to another about stored chunks. */
 public sealed interface StorageQuery extends Query {
     /** Asks for a durable copy. The answer is {@link StorageAnswer.Stored} after the fsync. */
     record Store(StampedChunk stampedChunk) implements StorageQuery {}
+
+    /** Asks what the receiver knows of a key. The answer is a {@link StorageAnswer.KeyState}. */
+    record Probe(ChunkKey key) implements StorageQuery {}
+
+    /** Part of a fetch. The answer is {@link FetchResult.Found}, or a {@link StorageAnswer.KeyState} without a copy. */
+    record Read(ChunkKey key) implements StorageQuery {}
+
+    /**
+     * Asks for a copy for repair. The answer is {@link StorageAnswer.Copy}, {@link StorageAnswer.Busy}, or a
+     * {@link StorageAnswer.KeyState} without a copy.
+     *
+     * @param critical whether so few copies remain that the receiver should exceed its usual repair rate
+     */
+    record Pull(ChunkKey key, boolean critical) implements StorageQuery {}
+
+    /**
+     * Compares the receiver's keys in {@code arc} with the sender's {@code summary}. The answer is a
+     * {@link StorageAnswer.Comparison}.
+     */
+    record Compare(Arc arc, KeySummary summary) implements StorageQuery {}
 }

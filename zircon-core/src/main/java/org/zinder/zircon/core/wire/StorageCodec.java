@@ -1,34 +1,118 @@
 package org.zinder.zircon.core.wire;
 
+import java.util.List;
 import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageAnswer.Comparison;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.StampedChunk;
 
 /** The format of the messages between ring neighbors about stored chunks. */
 final class StorageCodec {
+    private static final int STORE = 1;
+    private static final int PROBE = 2;
+    private static final int READ = 3;
+    private static final int PULL = 4;
+    private static final int COMPARE = 5;
+
+    private static final int STORED = 1;
+    private static final int COPY = 2;
+    private static final int BUSY = 3;
+    private static final int KEY_STATE = 4;
+    private static final int COMPARISON = 5;
+
+    private static final int RANGE = 1;
+
     private StorageCodec() {}
 
     static WireWriter writeQuery(WireWriter writer, StorageQuery query) {
-        return writer.writeStampedChunk(((StorageQuery.Store) query).stampedChunk());
+        return switch (query) {
+            case StorageQuery.Store(StampedChunk chunk) ->
+                writer.writeByte(STORE).writeStampedChunk(chunk);
+            case StorageQuery.Probe(ChunkKey key) -> writer.writeByte(PROBE).writeKey(key);
+            case StorageQuery.Read(ChunkKey key) -> writer.writeByte(READ).writeKey(key);
+            case StorageQuery.Pull(ChunkKey key, boolean critical) ->
+                writer.writeByte(PULL).writeKey(key).writeBoolean(critical);
+            case StorageQuery.Compare(Arc arc, KeySummary summary) ->
+                writeSummary(writer.writeByte(COMPARE).writeLong(arc.start()).writeLong(arc.span()), summary);
+        };
     }
 
     static StorageQuery readQuery(WireReader reader) {
-        return new StorageQuery.Store(reader.readStampedChunk());
+        int tag = reader.readByte();
+        return switch (tag) {
+            case STORE -> new StorageQuery.Store(reader.readStampedChunk());
+            case PROBE -> new StorageQuery.Probe(reader.readKey());
+            case READ -> new StorageQuery.Read(reader.readKey());
+            case PULL -> new StorageQuery.Pull(reader.readKey(), reader.readBoolean());
+            case COMPARE ->
+                new StorageQuery.Compare(new Arc(reader.readLong(), reader.readLong()), readSummary(reader));
+            default -> throw WireReader.createTagError("storage query", tag);
+        };
     }
 
     static WireWriter writeAnswer(WireWriter writer, StorageAnswer answer) {
-        return writer;
+        return switch (answer) {
+            case StorageAnswer.Stored() -> writer.writeByte(STORED);
+            case StorageAnswer.Copy(StampedChunk chunk) ->
+                writer.writeByte(COPY).writeStampedChunk(chunk);
+            case StorageAnswer.Busy() -> writer.writeByte(BUSY);
+            case KeyState state -> writer.writeByte(KEY_STATE).writeEnum(state);
+            case Comparison(long radius, List<ChunkKey> keys, List<KeySummary> parts) ->
+                writer.writeByte(COMPARISON)
+                        .writeLong(radius)
+                        .writeList(keys, WireWriter::writeKey)
+                        .writeList(parts, StorageCodec::writeSummary);
+        };
     }
 
     static StorageAnswer readAnswer(WireReader reader) {
-        return new StorageAnswer.Stored();
+        int tag = reader.readByte();
+        return switch (tag) {
+            case STORED -> new StorageAnswer.Stored();
+            case COPY -> new StorageAnswer.Copy(reader.readStampedChunk());
+            case BUSY -> new StorageAnswer.Busy();
+            case KEY_STATE -> reader.readEnum(KeyState.values());
+            case COMPARISON ->
+                new Comparison(
+                        readRadius(reader),
+                        reader.readList(Comparison.MAX_KEY_COUNT, WireReader::readKey),
+                        reader.readList(Comparison.PART_COUNT, StorageCodec::readSummary));
+            default -> throw WireReader.createTagError("storage answer", tag);
+        };
     }
 
     static WireWriter writeNotice(WireWriter writer, StorageNotice notice) {
-        return writer;
+        return switch (notice) {
+            case StorageNotice.Range(long radius) -> writer.writeByte(RANGE).writeLong(radius);
+        };
     }
 
     static StorageNotice readNotice(WireReader reader) {
-        throw WireReader.createTagError("storage notice", reader.readByte());
+        int tag = reader.readByte();
+        if (tag != RANGE) {
+            throw WireReader.createTagError("storage notice", tag);
+        }
+        return new StorageNotice.Range(readRadius(reader));
+    }
+
+    private static WireWriter writeSummary(WireWriter writer, KeySummary summary) {
+        return writer.writeInt(summary.count()).writeLong(summary.digest());
+    }
+
+    private static KeySummary readSummary(WireReader reader) {
+        return new KeySummary(reader.readNonNegativeInt(), reader.readLong());
+    }
+
+    private static long readRadius(WireReader reader) {
+        long radius = reader.readLong();
+        if (radius < 0) {
+            throw new MalformedMessageException("expected a non-negative radius, got " + radius);
+        }
+        return radius;
     }
 }

@@ -1,0 +1,8 @@
+/**
+ * Keeps the replica count of every saved chunk ({@code durable}): reconciles key sets with the ring neighbors, pulls
+ * missing chunks at a bounded rate, and deletes a copy only after other nodes have confirmed enough copies.
+ */
+@NullMarked
+package org.zinder.zircon.core.repair;
+
+import org.jspecify.annotations.NullMarked;
