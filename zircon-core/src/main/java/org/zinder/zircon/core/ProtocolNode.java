@@ -67,7 +67,7 @@ public final class ProtocolNode {
         Wiring wiring = new Wiring();
         this.saveAlarm = new Alarm(host.scheduler(), this::saveState);
         this.peers = new PeerTable(host, self, wiring);
-        this.router = new Router(host, peers, this::getNetworkSize, settings.replicaCount(), wiring, counters);
+        this.router = new Router(host, peers, this::getNetworkSize, settings, wiring, counters);
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
         this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizePeak, this::onRingChanged);
         this.storage = new Storage(host, settings, ring);

@@ -12,6 +12,7 @@ import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.support.Alarm;
@@ -23,8 +24,6 @@ import org.zinder.zircon.core.support.Counters;
  * specific to a color set, because fewer colors give a longer path. Only found chunks are kept.
  */
 final class PathCache {
-    /** 8 MiB of chunks. The least recently used one is evicted. */
-    private static final int CAPACITY = 256;
 
     /** Bounds the time for which memory shows that a chunk passed through this node. */
     private static final Duration LIFETIME = Duration.ofMinutes(10);
@@ -35,6 +34,7 @@ final class PathCache {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Counters counters;
+    private final long capacity;
     private final Alarm expiryAlarm;
     private final LinkedHashMap<Lookup, Entry> entries = new LinkedHashMap<>(4, 0.75f, true);
     private final Map<Lookup, List<Waiter>> waitersByLookup = new HashMap<>(4);
@@ -45,7 +45,9 @@ final class PathCache {
 
     private record Waiter(long arrivedAtNanos, Consumer<Answer> callback) {}
 
-    PathCache(Host host, Counters counters) {
+    /** Past {@code capacityBytes} the least recently used chunk is evicted. */
+    PathCache(Host host, long capacityBytes, Counters counters) {
+        this.capacity = capacityBytes / Chunk.SIZE_BYTES;
         this.scheduler = host.scheduler();
         this.random = host.random();
         this.counters = counters;
@@ -95,7 +97,7 @@ final class PathCache {
 
     private void addEntry(Lookup lookup, Entry entry) {
         entries.put(lookup, entry);
-        if (entries.size() > CAPACITY) {
+        if (entries.size() > capacity) {
             entries.pollFirstEntry();
         }
         expiryAlarm.runWithin(LIFETIME.dividedBy(2));

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
@@ -57,7 +58,7 @@ public final class Router {
             Host host,
             PeerTable peers,
             IntSupplier networkSize,
-            int replicaCount,
+            NodeSettings settings,
             Destination destination,
             Counters counters) {
         this.host = host;
@@ -65,8 +66,10 @@ public final class Router {
         this.destination = destination;
         this.counters = counters;
         this.forwarder = new Forwarder(
-                host.scheduler(), new NextHopSelector(peers.getRoutingTable(), networkSize, replicaCount), counters);
-        this.cache = new PathCache(host, counters);
+                host.scheduler(),
+                new NextHopSelector(peers.getRoutingTable(), networkSize, settings.replicaCount()),
+                counters);
+        this.cache = new PathCache(host, settings.pathCacheBytes(), counters);
     }
 
     /**

@@ -1,0 +1,123 @@
+package org.zinder.zircon.core.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.StampedChunk;
+
+class MessageCodecTest {
+    private static final Chunk CHUNK = Chunk.of(new byte[Chunk.SIZE_BYTES]);
+    private static final StampedChunk STAMPED = new StampedChunk(CHUNK, Opaque.of(new byte[64]));
+    private static final NodeId ID = new NodeId(-1, 2);
+    private static final InetSocketAddress ADDRESS = new InetSocketAddress(InetAddress.ofLiteral("192.0.2.1"), 65_535);
+    private static final Contact CONTACT =
+            new Contact(ID, Color.BLUE, new InetSocketAddress(InetAddress.ofLiteral("2001:db8::1"), 7000), 1000, true);
+
+    static List<Message> listMessages() {
+        Opaque opaque = Opaque.of(new byte[] {1, 2, 3});
+        Stream<Query> routes = Stream.of(
+                        new Operation.Fetch(CHUNK.getKey()),
+                        new Operation.Insert(STAMPED),
+                        new Operation.CountReplicas(CHUNK.getKey(), ColorSet.ALL),
+                        new Operation.Lookup(-5),
+                        new Operation.PunchHole(ID, ADDRESS),
+                        new Operation.DialBack(ID, CONTACT))
+                .map(operation -> new Query.Route(operation, new ColorSet(7), 200));
+        Stream<Query> queries = Stream.concat(
+                routes, Stream.of(new Query.ListNeighbors(), new Query.OpenTunnel(Query.TunnelPosition.EXIT, opaque)));
+        List<Message> messages = new ArrayList<>();
+        queries.forEach(query -> messages.add(new Message.Request(-7, query)));
+        Stream.of(
+                        new FetchResult.Found(CHUNK),
+                        FetchResult.NOT_FOUND,
+                        FetchResult.RETRY_LATER,
+                        new Answer.ReplicaCount(12),
+                        new Answer.Contacts(List.of(CONTACT)),
+                        new Answer.Outcome(true),
+                        new Answer.TunnelOpened(opaque))
+                .forEach(answer -> messages.add(new Message.Response(9, answer)));
+        messages.add(new Message.Accepted(1));
+        messages.add(new Message.TunnelFrame(2, true, opaque));
+        messages.add(new Message.TunnelClose(3, false));
+        messages.add(
+                new PeerStatus(4, PeerStatus.Interest.ROUTING, PeerStatus.Reachability.HOLE_PUNCH, ADDRESS, 5, 6, 7));
+        return messages;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listMessages")
+    void messageSurvivesRoundTripAndRejectsOtherLengths(Message message) {
+        byte[] bytes = MessageCodec.encode(message);
+        assertThat(MessageCodec.decode(ByteBuffer.wrap(bytes))).isEqualTo(message);
+        for (int length : new int[] {bytes.length - 1, bytes.length + 1}) {
+            assertThatThrownBy(() -> MessageCodec.decode(ByteBuffer.wrap(Arrays.copyOf(bytes, length))))
+                    .isInstanceOf(MalformedMessageException.class);
+        }
+    }
+
+    @Test
+    void fetchRequestHasTheDocumentedBytes() {
+        Query route = new Query.Route(new Operation.Fetch(new ChunkKey(1, 2, 3, 4)), new ColorSet(14), 40);
+        assertThat(HexFormat.of().formatHex(MessageCodec.encode(new Message.Request(5, route))))
+                .isEqualTo("0100000005" + "0101" + "0000000000000001000000000000000200000000000000030000000000000004"
+                        + "0e28");
+    }
+
+    @Property(seed = "1", tries = 5000)
+    void mutatedMessageIsRejectedOrKeepsItsSize(
+            @ForAll @IntRange(max = 18) int messageIndex, @ForAll @IntRange(max = 60) int offset, @ForAll byte value) {
+        byte[] bytes = MessageCodec.encode(listMessages().get(messageIndex));
+        bytes[offset % bytes.length] = value;
+        Message decoded;
+        try {
+            decoded = MessageCodec.decode(ByteBuffer.wrap(bytes));
+        } catch (MalformedMessageException expected) {
+            return;
+        }
+        assertThat(MessageCodec.encode(decoded)).isEqualTo(bytes);
+    }
+
+    @Test
+    void tunnelMessagesHaveOneOfTwoSizes() {
+        List<TunnelMessage> messages = List.of(
+                new TunnelMessage.Probe(1),
+                new TunnelMessage.Receipt(2),
+                new TunnelMessage.Submit(3, new Operation.Fetch(CHUNK.getKey()), new ColorSet(7)),
+                new TunnelMessage.Submit(4, new Operation.Insert(STAMPED), new ColorSet(1)),
+                new TunnelMessage.Result(5, FetchResult.NOT_FOUND),
+                new TunnelMessage.Result(6, new FetchResult.Found(CHUNK)));
+        for (TunnelMessage message : messages) {
+            byte[] bytes = TunnelMessageCodec.encode(message);
+            assertThat(bytes.length).isIn(64, 32_896);
+            assertThat(TunnelMessageCodec.decode(ByteBuffer.wrap(bytes))).isEqualTo(message);
+        }
+    }
+}
