@@ -1,0 +1,63 @@
+package org.zinder.zircon.core.file;
+
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.zinder.zircon.core.model.ChunkKey;
+
+/** The capability to read one file or directory. */
+public record FileLink(ChunkKey rootKey, FileKey fileKey) {
+    public static final String SCHEME_PREFIX = "zircon://";
+
+    /** The leading version byte fixes the magnitude of the number, and so its length, for versions 1 to 15. */
+    static final int ID_LENGTH = 106;
+
+    private static final byte VERSION = 1;
+    private static final int CHECKED_BYTES = 1 + ChunkKey.SIZE_BYTES + FileKey.SIZE_BYTES;
+    private static final int SIZE_BYTES = CHECKED_BYTES + Integer.BYTES;
+
+    /** Letters and digits only, so that a double click selects a whole id and a change of case does not damage it. */
+    private static final int RADIX = 36;
+
+    /** Parses pasted text as {@link LinkTarget#parse} does, and ignores a path after the id. */
+    public static FileLink parse(String text) {
+        return LinkTarget.parse(text).link();
+    }
+
+    static FileLink decodeId(String id) {
+        byte[] bytes = new BigInteger(id, RADIX).toByteArray();
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        if (bytes.length != SIZE_BYTES || buffer.getInt(CHECKED_BYTES) != computeChecksum(bytes)) {
+            throw new IllegalArgumentException("the link is damaged: its checksum does not match");
+        }
+        byte version = buffer.get();
+        if (version != VERSION) {
+            throw new IllegalArgumentException(
+                    "the link has format version " + version + ", and this release reads version " + VERSION);
+        }
+        return new FileLink(ChunkKey.read(buffer), FileKey.read(buffer));
+    }
+
+    /** The link without its scheme, as used in HTTP paths. */
+    public String getId() {
+        ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES).put(VERSION);
+        fileKey.write(rootKey.write(buffer)).putInt(computeChecksum(buffer.array()));
+        return new BigInteger(buffer.array()).toString(RADIX);
+    }
+
+    public String toUri() {
+        return SCHEME_PREFIX + getId();
+    }
+
+    private static int computeChecksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, CHECKED_BYTES);
+        return (int) checksum.getValue();
+    }
+
+    /** Omits the value, so that no log line or exception message can contain a link. */
+    @Override
+    public String toString() {
+        return "FileLink";
+    }
+}

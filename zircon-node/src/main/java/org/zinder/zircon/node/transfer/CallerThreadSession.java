@@ -1,0 +1,80 @@
+package org.zinder.zircon.node.transfer;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+
+/**
+ * Runs the callbacks of one transfer on that transfer's thread. Its state then needs no lock, and decryption and
+ * recovery stay off the node's thread. The queue holds at most one callback per request.
+ */
+final class CallerThreadSession implements ChunkSession {
+    private final ChunkNetwork.Session session;
+    private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    private final Set<CompletableFuture<?>> pendingRequests = new HashSet<>();
+
+    CallerThreadSession(ChunkNetwork.Session session) {
+        this.session = session;
+    }
+
+    @Override
+    public Cancellable fetch(ChunkKey key, Urgency urgency, Consumer<FetchResult> callback) {
+        return register(session.fetch(key, urgency), FetchResult.RETRY_LATER, callback);
+    }
+
+    @Override
+    public Cancellable insert(Chunk chunk, Consumer<Boolean> callback) {
+        return register(session.insert(chunk), false, callback);
+    }
+
+    @Override
+    public Cancellable countReplicas(ChunkKey key, Consumer<Answer> callback) {
+        return register(session.countReplicas(key), FetchResult.RETRY_LATER, callback);
+    }
+
+    /** Cancels this transfer's requests. The underlying session may serve other transfers and stays open. */
+    @Override
+    public void close() {
+        List.copyOf(pendingRequests).forEach(this::cancelRequest);
+        callbacks.clear();
+    }
+
+    /** Waits for one callback, and runs all that are ready. Every request ends by a deadline of the node. */
+    void awaitCallbacks() throws IOException {
+        Blocking.await(callbacks::take).run();
+        runReadyCallbacks();
+    }
+
+    void runReadyCallbacks() {
+        for (Runnable callback = callbacks.poll(); callback != null; callback = callbacks.poll()) {
+            callback.run();
+        }
+    }
+
+    private <T> Cancellable register(CompletableFuture<T> request, T failureResult, Consumer<T> callback) {
+        pendingRequests.add(request);
+        var _ = request.whenComplete((result, error) -> callbacks.add(() -> {
+            if (pendingRequests.remove(request)) {
+                callback.accept(error == null ? result : failureResult);
+            }
+        }));
+        return () -> cancelRequest(request);
+    }
+
+    private void cancelRequest(CompletableFuture<?> request) {
+        if (pendingRequests.remove(request)) {
+            request.cancel(false);
+        }
+    }
+}

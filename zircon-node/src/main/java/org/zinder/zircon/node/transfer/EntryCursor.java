@@ -1,0 +1,82 @@
+package org.zinder.zircon.node.transfer;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.DirectoryIndex;
+import org.zinder.zircon.core.file.EntryPaths;
+import org.zinder.zircon.core.file.FileEntry;
+
+/** Iterates over the entries of a directory that start with a prefix. It fetches only pages that can hold them. */
+final class EntryCursor {
+    /** The batch size doubles up to this, so a lookup reads one page and a long listing needs few round trips. */
+    private static final int MAX_BATCH_PAGE_COUNT = 64;
+
+    private final SharedContent content;
+    private final DirectoryIndex index;
+    private final String prefix;
+    private final String startPath;
+    private InputStream batch = InputStream.nullInputStream();
+    private Iterator<FileEntry> entries = Collections.emptyIterator();
+    private int pageIndex;
+    private int batchPageCount;
+
+    /** Starts at the first entry that is not before {@code startPath}. */
+    EntryCursor(SharedContent content, String prefix, String startPath, int firstBatchPageCount) throws IOException {
+        this.content = content;
+        this.prefix = prefix;
+        this.startPath = EntryPaths.compare(prefix, startPath) > 0 ? prefix : startPath;
+        index = content.getDirectoryIndex();
+        pageIndex = index.findPageIndex(this.startPath);
+        batchPageCount = Math.clamp(firstBatchPageCount, 1, MAX_BATCH_PAGE_COUNT);
+    }
+
+    /** The next entry, or null at the end. */
+    @Nullable
+    FileEntry readEntry() throws IOException {
+        while (entries.hasNext() || readPage()) {
+            FileEntry entry = entries.next();
+            if (EntryPaths.compare(entry.path(), startPath) >= 0) {
+                return entry.path().startsWith(prefix) ? entry : null;
+            }
+        }
+        return null;
+    }
+
+    private boolean readPage() throws IOException {
+        if (!isCandidatePage(pageIndex)) {
+            return false;
+        }
+        if (batch.available() == 0) {
+            fetchBatch();
+        }
+        entries = index.decodePage(
+                        pageIndex,
+                        batch.readNBytes(index.getPages().get(pageIndex).length()))
+                .iterator();
+        pageIndex++;
+        return true;
+    }
+
+    private void fetchBatch() throws IOException {
+        List<DirectoryIndex.Page> pages = index.getPages();
+        long length = 0;
+        for (int count = 0; count < batchPageCount && isCandidatePage(pageIndex + count); count++) {
+            length += pages.get(pageIndex + count).length();
+        }
+        batch = new ByteArrayInputStream(content.readRange(pages.get(pageIndex).offset(), length));
+        batchPageCount = Math.min(2 * batchPageCount, MAX_BATCH_PAGE_COUNT);
+    }
+
+    private boolean isCandidatePage(int candidateIndex) {
+        if (candidateIndex >= index.getPages().size()) {
+            return false;
+        }
+        String firstPath = index.getPages().get(candidateIndex).firstPath();
+        return firstPath.startsWith(prefix) || EntryPaths.compare(firstPath, prefix) < 0;
+    }
+}

@@ -1,0 +1,131 @@
+package org.zinder.zircon.node.transfer;
+
+import static org.zinder.zircon.core.file.ChunkCipher.BLOCK_BYTES;
+import static org.zinder.zircon.core.file.Stripe.MAX_DATA_COUNT;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.core.file.FileLayout;
+import org.zinder.zircon.core.file.Stripe;
+
+/** Counts the replicas of a link's chunks, once each and in constant memory. Ranges must be checked in order. */
+final class HealthCheck implements AutoCloseable {
+    /** Counts carry no chunk, so many can be in flight. */
+    private static final int READ_AHEAD_STRIPE_COUNT = 16;
+
+    private final ChunkTree tree;
+    private final FileLayout layout;
+    private final CallerThreadSession requests;
+    private final long endStripeIndex;
+    private final ReplicaCensus rootCensus;
+    private final List<ReplicaCensus> manifestCensuses = new ArrayList<>();
+    private final NavigableMap<Long, ReplicaCensus> contentCensuses = new TreeMap<>();
+    private final SortedMap<Integer, Long> histogram = new TreeMap<>();
+    private HealthState state = HealthState.INTACT;
+    private long lastTalliedStripeIndex = -1;
+    private long fileCount;
+
+    /** No content beyond {@code endOffset} is counted. */
+    HealthCheck(ChunkTree tree, long endOffset) {
+        this.tree = tree;
+        layout = tree.getManifest().getLayout();
+        requests = new CallerThreadSession(tree.getSession());
+        endStripeIndex = Math.ceilDiv(endOffset, (long) BLOCK_BYTES * MAX_DATA_COUNT);
+        rootCensus =
+                new ReplicaCensus(requests, new Stripe(List.of(tree.getLink().rootKey()), 1));
+        manifestCensuses.add(rootCensus);
+    }
+
+    FileHealth checkFile(FileEntry file) throws IOException {
+        fileCount++;
+        return checkRange(file);
+    }
+
+    FileHealth checkRange(FileEntry range) throws IOException {
+        FileTally tally = new FileTally();
+        if (layout.isInline() || range.sizeBytes() == 0) {
+            tally.addChunk(rootCensus, 0);
+        } else {
+            for (long block = range.offset() / BLOCK_BYTES; block * BLOCK_BYTES < range.getEndOffset(); block++) {
+                tally.addChunk(getContentCensus(block / MAX_DATA_COUNT), (int) (block % MAX_DATA_COUNT));
+            }
+        }
+        return tally.toHealth(range);
+    }
+
+    /** Counts the index chunks, and sums up. */
+    HealthSummary finish() throws IOException {
+        for (int level = 1; level <= layout.getTopLevel(); level++) {
+            for (long stripeIndex = 0; stripeIndex < layout.getStripeCount(level); stripeIndex++) {
+                manifestCensuses.add(new ReplicaCensus(requests, tree.getStripe(level, stripeIndex)));
+                if (manifestCensuses.size() > READ_AHEAD_STRIPE_COUNT) {
+                    tallyStripe(manifestCensuses.removeFirst());
+                }
+            }
+        }
+        for (ReplicaCensus census : manifestCensuses) {
+            tallyStripe(census);
+        }
+        long chunkCount = histogram.values().stream().mapToLong(Long::longValue).sum();
+        long unknownCount = histogram.getOrDefault(ReplicaCensus.UNKNOWN_COUNT, 0L);
+        return new HealthSummary(state, fileCount, chunkCount, new TreeMap<>(histogram.tailMap(0)), unknownCount);
+    }
+
+    @Override
+    public void close() {
+        requests.close();
+    }
+
+    private ReplicaCensus getContentCensus(long stripeIndex) throws IOException {
+        if (stripeIndex > lastTalliedStripeIndex) {
+            contentCensuses.headMap(stripeIndex).clear();
+            long nextIndex = contentCensuses.isEmpty() ? stripeIndex : contentCensuses.lastKey() + 1;
+            for (; nextIndex < Math.min(endStripeIndex, stripeIndex + READ_AHEAD_STRIPE_COUNT); nextIndex++) {
+                tree.prefetchStripe(Math.min(nextIndex + FileLayout.STRIPES_PER_INDEX_BLOCK, endStripeIndex - 1));
+                contentCensuses.put(nextIndex, new ReplicaCensus(requests, tree.getStripe(0, nextIndex)));
+            }
+            tallyStripe(contentCensuses.firstEntry().getValue());
+            lastTalliedStripeIndex = stripeIndex;
+        }
+        return contentCensuses.firstEntry().getValue();
+    }
+
+    private void tallyStripe(ReplicaCensus census) throws IOException {
+        int[] counts = census.awaitCounts();
+        for (int index = 0; index < counts.length; index++) {
+            histogram.merge(counts[index], 1L, Long::sum);
+            state = state.combine(census.getChunkState(index));
+        }
+    }
+
+    private static final class FileTally {
+        private long chunkCount;
+        private long missingCount;
+        private long unknownCount;
+        private int minCount = Integer.MAX_VALUE;
+        private HealthState state = HealthState.INTACT;
+
+        void addChunk(ReplicaCensus census, int index) throws IOException {
+            int count = census.awaitCounts()[index];
+            chunkCount++;
+            state = state.combine(census.getChunkState(index));
+            if (count == ReplicaCensus.UNKNOWN_COUNT) {
+                unknownCount++;
+            } else {
+                minCount = Math.min(minCount, count);
+                missingCount += count == 0 ? 1 : 0;
+            }
+        }
+
+        FileHealth toHealth(FileEntry file) {
+            int reportedMinCount = unknownCount == chunkCount ? ReplicaCensus.UNKNOWN_COUNT : minCount;
+            return new FileHealth(
+                    file.path(), file.sizeBytes(), chunkCount, reportedMinCount, missingCount, unknownCount, state);
+        }
+    }
+}

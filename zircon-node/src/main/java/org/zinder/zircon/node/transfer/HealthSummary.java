@@ -1,0 +1,16 @@
+package org.zinder.zircon.node.transfer;
+
+import java.util.SortedMap;
+
+/**
+ * The replica health of all chunks that were checked: root, index, listing, data and parity.
+ *
+ * @param chunkCountByReplicaCount a histogram of the copies in the three colors that the node may contact
+ * @param unknownChunkCount chunks whose count timed out
+ */
+public record HealthSummary(
+        HealthState state,
+        long fileCount,
+        long chunkCount,
+        SortedMap<Integer, Long> chunkCountByReplicaCount,
+        long unknownChunkCount) {}

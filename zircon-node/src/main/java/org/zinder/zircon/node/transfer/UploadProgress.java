@@ -1,0 +1,14 @@
+package org.zinder.zircon.node.transfer;
+
+/**
+ * The state of a running upload.
+ *
+ * @param savedBytes the length of the content's prefix whose chunks are saved
+ * @param resumeToken lets a later upload of the same content skip that prefix; it contains the file key
+ */
+public record UploadProgress(long savedBytes, String resumeToken) {
+    @Override
+    public String toString() {
+        return "UploadProgress[savedBytes=" + savedBytes + "]";
+    }
+}

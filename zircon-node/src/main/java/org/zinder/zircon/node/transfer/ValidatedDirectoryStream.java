@@ -1,0 +1,55 @@
+package org.zinder.zircon.node.transfer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.ChunkCipher;
+import org.zinder.zircon.core.file.DirectoryIndex;
+import org.zinder.zircon.core.file.MalformedContentException;
+
+/** Passes a packed directory through and validates it, so that no link is issued that readers would refuse. */
+final class ValidatedDirectoryStream extends BlockInputStream {
+    private final InputStream source;
+    private @Nullable DirectoryIndex index;
+    private int pageIndex;
+    private long sizeBytes;
+
+    ValidatedDirectoryStream(InputStream source) {
+        this.source = source;
+    }
+
+    @Override
+    protected @Nullable ByteBuffer readBlock() throws IOException {
+        if (index == null) {
+            byte[] header = readExactly(DirectoryIndex.HEADER_BYTES);
+            byte[] table = readExactly(DirectoryIndex.decodeTableLength(header));
+            index = DirectoryIndex.decodeTable(table);
+            return ByteBuffer.allocate(header.length + table.length)
+                    .put(header)
+                    .put(table)
+                    .flip();
+        }
+        if (pageIndex < index.getPages().size()) {
+            byte[] page = readExactly(index.getPages().get(pageIndex).length());
+            index.decodePage(pageIndex++, page);
+            return ByteBuffer.wrap(page);
+        }
+        byte[] data = source.readNBytes(ChunkCipher.BLOCK_BYTES);
+        sizeBytes += data.length;
+        if (data.length == 0) {
+            index.verifySize(sizeBytes);
+            return null;
+        }
+        return ByteBuffer.wrap(data);
+    }
+
+    private byte[] readExactly(int length) throws IOException {
+        byte[] bytes = source.readNBytes(length);
+        if (bytes.length < length) {
+            throw new MalformedContentException("the directory's listing is truncated");
+        }
+        sizeBytes += length;
+        return bytes;
+    }
+}

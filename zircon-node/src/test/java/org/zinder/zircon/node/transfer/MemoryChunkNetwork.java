@@ -1,0 +1,126 @@
+package org.zinder.zircon.node.transfer;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+
+/** A network in a map, which answers at once unless a test injects a fault. */
+public final class MemoryChunkNetwork implements ChunkNetwork {
+    public static final int REPLICA_COUNT = 9;
+
+    private final Map<ChunkKey, Chunk> chunks = new ConcurrentHashMap<>();
+    private final Queue<ChunkKey> insertedKeys = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger fetchCount = new AtomicInteger();
+    private final AtomicInteger openSessionCount = new AtomicInteger();
+    private final AtomicInteger remainingInsertCount = new AtomicInteger(Integer.MAX_VALUE);
+    private volatile Function<ChunkKey, CompletableFuture<FetchResult>> fetchHandler = this::answerFetch;
+    private volatile boolean available = true;
+    private volatile boolean publisher = true;
+
+    /** While false, every request is answered with retry-later. */
+    public void setAvailable(boolean available) {
+        this.available = available;
+    }
+
+    public void setPublisher(boolean publisher) {
+        this.publisher = publisher;
+    }
+
+    /** Refuses all inserts after the next {@code count}. */
+    public void limitInserts(int count) {
+        remainingInsertCount.set(count);
+    }
+
+    /** Replaces {@link #answerFetch}, to delay or fail single chunks. */
+    public void setFetchHandler(Function<ChunkKey, CompletableFuture<FetchResult>> fetchHandler) {
+        this.fetchHandler = fetchHandler;
+    }
+
+    public CompletableFuture<FetchResult> answerFetch(ChunkKey key) {
+        Chunk chunk = chunks.get(key);
+        FetchResult result = chunk == null ? FetchResult.NOT_FOUND : new FetchResult.Found(chunk);
+        return CompletableFuture.completedFuture(available ? result : FetchResult.RETRY_LATER);
+    }
+
+    public void addChunk(Chunk chunk) {
+        chunks.put(chunk.getKey(), chunk);
+    }
+
+    public void removeChunk(ChunkKey key) {
+        chunks.remove(key);
+    }
+
+    /** The keys of all acknowledged inserts, in order. */
+    public List<ChunkKey> getInsertedKeys() {
+        return List.copyOf(insertedKeys);
+    }
+
+    public int getFetchCount() {
+        return fetchCount.get();
+    }
+
+    public int getOpenSessionCount() {
+        return openSessionCount.get();
+    }
+
+    @Override
+    public Session openSession() {
+        openSessionCount.incrementAndGet();
+        return new MemorySession(openSessionCount::decrementAndGet);
+    }
+
+    @Override
+    public Session getSharedSession() {
+        return new MemorySession(() -> {});
+    }
+
+    @Override
+    public boolean canInsert() {
+        return publisher;
+    }
+
+    private final class MemorySession implements Session {
+        private final Runnable onClose;
+
+        MemorySession(Runnable onClose) {
+            this.onClose = onClose;
+        }
+
+        @Override
+        public CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency) {
+            fetchCount.incrementAndGet();
+            return fetchHandler.apply(key);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> insert(Chunk chunk) {
+            boolean saved = available && remainingInsertCount.getAndDecrement() > 0;
+            if (saved) {
+                addChunk(chunk);
+                insertedKeys.add(chunk.getKey());
+            }
+            return CompletableFuture.completedFuture(saved);
+        }
+
+        @Override
+        public CompletableFuture<Answer> countReplicas(ChunkKey key) {
+            Answer count = new Answer.ReplicaCount(chunks.containsKey(key) ? REPLICA_COUNT : 0);
+            return CompletableFuture.completedFuture(available ? count : FetchResult.RETRY_LATER);
+        }
+
+        @Override
+        public void close() {
+            onClose.run();
+        }
+    }
+}
