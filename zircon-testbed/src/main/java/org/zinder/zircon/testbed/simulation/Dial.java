@@ -1,0 +1,106 @@
+package org.zinder.zircon.testbed.simulation;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.testbed.impairment.NodeConditions;
+import org.zinder.zircon.testbed.simulation.engine.Event;
+
+/**
+ * A handshake of two round trips: the first packet, retransmitted until the target's NAT admits it; the acceptance one
+ * round trip later; and the acceptor's hello, which completes the dial. The event moves between the two shards.
+ */
+final class Dial extends Event {
+    private static final long FIRST_RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(333);
+    private static final int HANDSHAKE_PACKET_COUNT = 4;
+
+    private final NodeProcess dialer;
+    private final SimulatedNode target;
+    private final Consumer<@Nullable Link> callback;
+    private final long roundTripNanos;
+    private final long deadlineNanos;
+    private final Cancellable timeout;
+    private long retransmissionNanos = FIRST_RETRANSMISSION_NANOS;
+    private boolean admitted;
+    private @Nullable SimulatedLink dialerEnd;
+
+    private Dial(NodeProcess dialer, SimulatedNode target, Consumer<@Nullable Link> callback, Cancellable timeout) {
+        this.dialer = dialer;
+        this.target = target;
+        this.callback = callback;
+        this.timeout = timeout;
+        this.roundTripNanos = dialer.node.network.getRoundTripNanos(dialer.node, target);
+        this.deadlineNanos = dialer.getNanoTime() + Transport.DIAL_TIMEOUT.toNanos();
+    }
+
+    /** Starts a dial. {@code target} is null if no node has the dialed address. */
+    static void start(NodeProcess dialer, @Nullable SimulatedNode target, Consumer<@Nullable Link> callback) {
+        dialer.shard.statistics.dialCount++;
+        Cancellable timeout = dialer.schedule(Transport.DIAL_TIMEOUT, () -> callback.accept(null));
+        if (target != null) {
+            Dial dial = new Dial(dialer, target, callback, timeout);
+            dialer.events.post(target.shard.events.getIndex(), dial, dialer.getNanoTime() + dial.roundTripNanos / 2);
+        }
+    }
+
+    @Override
+    protected void run() {
+        if (dialerEnd != null) {
+            complete(dialerEnd);
+            return;
+        }
+        NodeProcess acceptor = target.findRunningProcess();
+        if (acceptor == null || !isPathOpen() || !acceptor.transport.admits(dialer.node)) {
+            scheduleAtTarget(retransmissionNanos);
+            retransmissionNanos *= 2;
+        } else if (!admitted) {
+            admitted = true;
+            scheduleAtTarget(roundTripNanos
+                    + drawLossDelayNanos(acceptor, target, 1)
+                    + drawLossDelayNanos(acceptor, dialer.node, HANDSHAKE_PACKET_COUNT)
+                    + drawLossDelayNanos(acceptor, target, HANDSHAKE_PACKET_COUNT));
+        } else {
+            accept(acceptor);
+        }
+    }
+
+    private void accept(NodeProcess acceptor) {
+        SimulatedLink acceptorEnd = SimulatedLink.createPair(acceptor, dialer);
+        dialerEnd = acceptorEnd.getRemoteEnd();
+        acceptorEnd.postHandshake(this, roundTripNanos / 2 + acceptorEnd.drawLossDelayNanos(1));
+        acceptorEnd.open(acceptor.transport::accept);
+    }
+
+    private void complete(SimulatedLink link) {
+        if (dialer.getNanoTime() >= deadlineNanos || !dialer.isRunning() || !isPathOpen()) {
+            link.abandon();
+            return;
+        }
+        timeout.cancel();
+        link.open(callback);
+    }
+
+    private boolean isPathOpen() {
+        return !target.network.isBlocked(dialer.node, target) && !target.network.isBlocked(target, dialer.node);
+    }
+
+    private long drawLossDelayNanos(NodeProcess acceptor, SimulatedNode receiver, int packetCount) {
+        NodeConditions conditions = receiver.getConditions();
+        return PacketModel.drawLossDelayNanos(
+                acceptor.networkRandom,
+                packetCount,
+                conditions.lossRate(),
+                conditions.meanLossBurstLength(),
+                roundTripNanos);
+    }
+
+    private void scheduleAtTarget(long delayNanos) {
+        long timeNanos = target.shard.events.getNanoTime() + delayNanos;
+        if (timeNanos < deadlineNanos && dialer.isRunning()) {
+            target.shard.events.schedule(this, timeNanos);
+        }
+    }
+}

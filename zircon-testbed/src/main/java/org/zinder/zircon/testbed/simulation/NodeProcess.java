@@ -1,0 +1,107 @@
+package org.zinder.zircon.testbed.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.testbed.simulation.engine.Shard;
+
+/** One run of a node, from its start to its crash: the timers, links and uplink queues that a crash loses. */
+final class NodeProcess implements Scheduler {
+    final SimulatedNode node;
+    final NodeShard shard;
+    final Shard events;
+    final SplittableRandom networkRandom;
+    final Uplink uplink;
+    final SimulatedTransport transport;
+
+    private final List<ProcessEvent> postponedEvents = new ArrayList<>();
+    private SimulatedNode.State state = SimulatedNode.State.RUNNING;
+
+    NodeProcess(SimulatedNode node, SplittableRandom networkRandom) {
+        this.node = node;
+        this.shard = node.shard;
+        this.events = shard.events;
+        this.networkRandom = networkRandom;
+        this.uplink = new Uplink(this);
+        this.transport = new SimulatedTransport(this);
+    }
+
+    @Override
+    public long getNanoTime() {
+        return events.getNanoTime();
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+        Timer timer = new Timer(task);
+        timer.trace = shard.currentTrace;
+        events.schedule(timer, Math.addExact(events.getNanoTime(), Math.max(0, delayNanos)));
+        return timer;
+    }
+
+    SimulatedNode.State getState() {
+        return state;
+    }
+
+    boolean isRunning() {
+        return state == SimulatedNode.State.RUNNING;
+    }
+
+    /** Call this between windows only, since other shards read the state. */
+    void setState(SimulatedNode.State newState) {
+        state = newState;
+        if (isRunning()) {
+            postponedEvents.forEach(event -> events.schedule(event, getNanoTime()));
+        }
+        if (newState != SimulatedNode.State.PAUSED) {
+            postponedEvents.clear();
+        }
+        transport.refreshRemoteEnds();
+    }
+
+    void dispatch(ProcessEvent event) {
+        if (isRunning()) {
+            shard.currentTrace = event.trace;
+            event.handle();
+            shard.currentTrace = null;
+        } else if (state == SimulatedNode.State.PAUSED) {
+            postponedEvents.add(event);
+        }
+    }
+
+    private final class Timer extends ProcessEvent implements Cancellable {
+        private @Nullable Runnable task;
+
+        Timer(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void cancel() {
+            task = null;
+            trace = null;
+        }
+
+        @Override
+        protected boolean isCancelled() {
+            return task == null;
+        }
+
+        @Override
+        NodeProcess getProcess() {
+            return NodeProcess.this;
+        }
+
+        @Override
+        void handle() {
+            Runnable pending = task;
+            if (pending != null) {
+                cancel();
+                pending.run();
+            }
+        }
+    }
+}

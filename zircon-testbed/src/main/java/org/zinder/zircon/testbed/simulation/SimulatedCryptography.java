@@ -1,0 +1,174 @@
+package org.zinder.zircon.testbed.simulation;
+
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.node.crypto.NodeCryptography;
+
+/**
+ * Cryptography by object identity, with the sizes and guarantees of the real one: only the other end of a channel opens
+ * a frame, and only once; an answer names the node that made it; and only a publisher creates a stamp.
+ */
+public final class SimulatedCryptography implements Cryptography {
+
+    private final NodeProcess process;
+
+    SimulatedCryptography(NodeProcess process) {
+        this.process = process;
+    }
+
+    /** Stamps {@code chunk} as a publisher would, for preloading stores. */
+    public static StampedChunk stampChunk(Chunk chunk) {
+        return new StampedChunk(chunk, new Stamp(chunk.getKey()));
+    }
+
+    /** The plaintext of a tunnel frame, for observers. Returns null if no cipher sealed {@code sealed}. */
+    public static @Nullable TunnelMessage revealPlaintext(Opaque sealed) {
+        return sealed instanceof Frame frame ? frame.plaintext : null;
+    }
+
+    /** The node that started the tunnel of a handshake offer or of a frame, for observers. */
+    public static @Nullable SimulatedNode revealReader(Opaque offerOrFrame) {
+        return switch (offerOrFrame) {
+            case Offer offer -> offer.reader();
+            case Frame frame -> frame.channel.offer.reader();
+            default -> null;
+        };
+    }
+
+    @Override
+    public Handshake startHandshake() {
+        Offer offer = new Offer(process.node, process.networkRandom.nextLong());
+        return new Handshake() {
+            @Override
+            public Opaque getOffer() {
+                return offer;
+            }
+
+            @Override
+            public @Nullable Established finish(Opaque answer) {
+                return answer instanceof Channel channel
+                                && channel.offer.equals(offer)
+                                && channel.exit.role() != Role.READER
+                        ? new Established(channel.exit, new ChannelEnd(channel, true))
+                        : null;
+            }
+        };
+    }
+
+    @Override
+    public @Nullable Acceptance acceptHandshake(Opaque offer) {
+        if (!(offer instanceof Offer validOffer)) {
+            return null;
+        }
+        Channel channel = new Channel(validOffer, process.node.getMember());
+        return new Acceptance(channel, new ChannelEnd(channel, false));
+    }
+
+    @Override
+    public Opaque createStamp(ChunkKey key) {
+        Role role = process.node.getMember().role();
+        if (role != Role.PUBLISHER) {
+            throw new IllegalStateException("only a publisher has the stamp key, but role is " + role);
+        }
+        return new Stamp(key);
+    }
+
+    @Override
+    public boolean verifyStamp(ChunkKey key, Opaque stamp) {
+        return stamp instanceof Stamp validStamp && validStamp.key().equals(key);
+    }
+
+    private interface Token extends Opaque {
+        @Override
+        default byte[] getBytes() {
+            throw new UnsupportedOperationException("simulated cryptography has no bytes");
+        }
+    }
+
+    private record Stamp(ChunkKey key) implements Token {
+        @Override
+        public int getSizeBytes() {
+            return StampedChunk.STAMP_SIZE_BYTES;
+        }
+    }
+
+    private record Offer(SimulatedNode reader, long nonce) implements Token {
+        @Override
+        public int getSizeBytes() {
+            return NodeCryptography.OFFER_SIZE_BYTES;
+        }
+    }
+
+    /** The exit's answer. Its identity stands for the shared secret. */
+    private static final class Channel implements Token {
+        final Offer offer;
+        final Member exit;
+
+        Channel(Offer offer, Member exit) {
+            this.offer = offer;
+            this.exit = exit;
+        }
+
+        @Override
+        public int getSizeBytes() {
+            return NodeCryptography.ANSWER_SIZE_BYTES;
+        }
+    }
+
+    private static final class Frame implements Token {
+        final Channel channel;
+        final boolean towardExit;
+        final TunnelMessage plaintext;
+        final int sizeBytes;
+        final @Nullable FetchTrace trace;
+        boolean opened;
+
+        Frame(Channel channel, boolean towardExit, TunnelMessage plaintext, @Nullable FetchTrace trace) {
+            this.channel = channel;
+            this.towardExit = towardExit;
+            this.plaintext = plaintext;
+            this.sizeBytes = plaintext.getPaddedSizeBytes() + NodeCryptography.FRAME_OVERHEAD_BYTES;
+            this.trace = trace;
+        }
+
+        @Override
+        public int getSizeBytes() {
+            return sizeBytes;
+        }
+    }
+
+    private final class ChannelEnd implements TunnelCipher {
+        private final Channel channel;
+        private final boolean atReader;
+
+        ChannelEnd(Channel channel, boolean atReader) {
+            this.channel = channel;
+            this.atReader = atReader;
+        }
+
+        @Override
+        public Opaque seal(TunnelMessage message) {
+            return new Frame(channel, atReader, message, FetchTrace.traceSeal(process, message));
+        }
+
+        @Override
+        public @Nullable TunnelMessage open(Opaque sealed) {
+            if (!(sealed instanceof Frame frame)
+                    || frame.channel != channel
+                    || frame.towardExit == atReader
+                    || frame.opened) {
+                return null;
+            }
+            frame.opened = true;
+            FetchTrace.traceOpen(process, frame.trace);
+            return frame.plaintext;
+        }
+    }
+}

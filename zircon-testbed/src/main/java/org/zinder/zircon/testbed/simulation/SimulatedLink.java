@@ -1,0 +1,305 @@
+package org.zinder.zircon.testbed.simulation;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.wire.MessageCodec;
+import org.zinder.zircon.testbed.simulation.engine.Event;
+
+/**
+ * One end of a link. Keepalives are not events: when the remote end stops being heard, this end computes the time at
+ * which its next keepalive or message would go unanswered, and closes then.
+ */
+final class SimulatedLink implements Link {
+    private static final int INITIAL_WINDOW_BYTES = 32 * PacketModel.PAYLOAD_BYTES;
+    private static final int MAX_WINDOW_BYTES = 1 << 28;
+    private static final long KEEPALIVE_NANOS = KEEPALIVE_INTERVAL.toNanos();
+    private static final long SILENCE_NANOS = SILENCE_TIMEOUT.toNanos();
+
+    final NodeProcess process;
+    final SimulatedNode remoteNode;
+
+    /** The index of this end in its transport's list of open links. */
+    int openIndex;
+
+    int queuedBytes;
+
+    private final int roundTripNanos;
+    private final float lossRate;
+    private final byte remoteShardIndex;
+    private SimulatedLink remoteEnd = this;
+    private @Nullable Listener listener;
+    private boolean closed;
+    private long lastSendNanos;
+    private long lastControlArrivalNanos;
+    private @Nullable Outage outage;
+
+    /** Messages that arrived before the handshake finished or during a partition, and will be retransmitted. */
+    private @Nullable List<Delivery> heldDeliveries;
+
+    private int windowBytes = INITIAL_WINDOW_BYTES;
+    private int roundBytes;
+    private long roundStartNanos;
+
+    private SimulatedLink(NodeProcess process, SimulatedNode remoteNode) {
+        this.process = process;
+        this.remoteNode = remoteNode;
+        this.roundTripNanos = (int) process.node.network.getRoundTripNanos(process.node, remoteNode);
+        this.lossRate = (float) remoteNode.getConditions().lossRate();
+        this.remoteShardIndex = (byte) remoteNode.shard.events.getIndex();
+    }
+
+    /** Creates both ends and returns the acceptor's. */
+    static SimulatedLink createPair(NodeProcess acceptor, NodeProcess dialer) {
+        SimulatedLink acceptorEnd = new SimulatedLink(acceptor, dialer.node);
+        SimulatedLink dialerEnd = new SimulatedLink(dialer, acceptor.node);
+        acceptorEnd.remoteEnd = dialerEnd;
+        dialerEnd.remoteEnd = acceptorEnd;
+        dialerEnd.heldDeliveries = new ArrayList<>();
+        return acceptorEnd;
+    }
+
+    @Override
+    public Member getRemoteMember() {
+        return remoteNode.getMember();
+    }
+
+    @Override
+    public InetSocketAddress getRemoteAddress() {
+        return remoteNode.getAddressSeenBy(process.node);
+    }
+
+    @Override
+    public long getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
+    @Override
+    public long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    @Override
+    public void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public boolean send(Message message, TrafficClass trafficClass) {
+        if (closed) {
+            return false;
+        }
+        lastSendNanos = process.getNanoTime();
+        if (outage != null && lastSendNanos + SILENCE_NANOS < outage.closeNanos()) {
+            scheduleSilenceTimeout(lastSendNanos + SILENCE_NANOS);
+        }
+        int sizeBytes = MessageCodec.getEncodedSize(message);
+        Delivery delivery = new Delivery(remoteEnd, message, trafficClass, sizeBytes);
+        delivery.trace = FetchTrace.traceSend(process, remoteNode, message);
+        boolean accepted = process.uplink.enqueue(this, delivery);
+        process.shard.statistics.recordSend(message, sizeBytes, accepted);
+        return accepted;
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        release();
+        long arrivalNanos = Math.max(process.getNanoTime() + roundTripNanos / 2, lastControlArrivalNanos + 1);
+        process.events.post(remoteShardIndex, new CloseNotice(remoteEnd), arrivalNanos);
+    }
+
+    SimulatedLink getRemoteEnd() {
+        return remoteEnd;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    double getLossRate() {
+        return lossRate;
+    }
+
+    /** Registers this end, passes it to {@code handler}, and delivers what overtook the handshake. */
+    void open(Consumer<? super Link> handler) {
+        lastSendNanos = process.getNanoTime();
+        process.transport.addLink(this);
+        handler.accept(this);
+        releaseHeldDeliveries();
+    }
+
+    /** Sends the last packet of the handshake, which no control message may overtake. */
+    void postHandshake(Event event, long delayNanos) {
+        lastControlArrivalNanos = process.getNanoTime() + delayNanos;
+        process.events.post(remoteShardIndex, event, lastControlArrivalNanos);
+    }
+
+    /** Carries a message whose last byte leaves the uplink at {@code departureNanos}. */
+    void propagate(Delivery delivery, long departureNanos) {
+        int packetCount = PacketModel.getPacketCount(delivery.sizeBytes);
+        long arrivalNanos = departureNanos + roundTripNanos / 2 + drawLossDelayNanos(packetCount);
+        if (packetCount > 1) {
+            arrivalNanos += getSlowStartDelayNanos(delivery.sizeBytes, departureNanos);
+        }
+        if (delivery.trafficClass == TrafficClass.CONTROL) {
+            arrivalNanos = Math.max(arrivalNanos, lastControlArrivalNanos + 1);
+            lastControlArrivalNanos = arrivalNanos;
+        }
+        process.events.post(remoteShardIndex, delivery, arrivalNanos);
+    }
+
+    long drawLossDelayNanos(int packetCount) {
+        return PacketModel.drawLossDelayNanos(
+                process.networkRandom, packetCount, lossRate, process.uplink.lossBurstLength, roundTripNanos);
+    }
+
+    void receive(Delivery delivery) {
+        if (closed) {
+            return;
+        }
+        if (heldDeliveries != null) {
+            heldDeliveries.add(delivery);
+        } else if (delivery.serializationNanos == 0 || process.transport.passDownlink(delivery)) {
+            process.node.network.observeDelivery(remoteNode, process.node, delivery.message);
+            Objects.requireNonNull(listener, "the link has no listener").onMessage(delivery.message);
+        }
+    }
+
+    /** Starts or ends the outage after a crash, pause, resume, partition or heal. Call it between windows only. */
+    void refreshOutage() {
+        if (closed) {
+            return;
+        }
+        boolean blocked = isInboundBlocked();
+        if (blocked && heldDeliveries == null) {
+            heldDeliveries = new ArrayList<>();
+        } else if (!blocked && listener != null) {
+            releaseHeldDeliveries();
+        }
+        if (blocked || remoteEnd.closed || !remoteEnd.process.isRunning()) {
+            startOutage();
+        } else {
+            endOutage();
+        }
+    }
+
+    /** Notes that nothing arrives any more. */
+    void startOutage() {
+        if (outage != null || closed) {
+            return;
+        }
+        long nowNanos = process.getNanoTime();
+        long idleNanos = (nowNanos - lastSendNanos) % KEEPALIVE_NANOS;
+        boolean awaitsAcknowledgement = idleNanos < roundTripNanos / 2;
+        long probeNanos = nowNanos - idleNanos + (awaitsAcknowledgement ? 0 : KEEPALIVE_NANOS);
+        scheduleSilenceTimeout(probeNanos + SILENCE_NANOS);
+    }
+
+    /** Discards an end whose handshake failed. The remote end learns of it only from the silence. */
+    void abandon() {
+        closed = true;
+        process.events.post(remoteShardIndex, new SilenceNotice(remoteEnd), process.getNanoTime() + roundTripNanos / 2);
+    }
+
+    private boolean isInboundBlocked() {
+        return process.node.network.isBlocked(remoteNode, process.node);
+    }
+
+    /** The congestion window doubles in each round trip that fills half of it, and never shrinks. */
+    private long getSlowStartDelayNanos(int sizeBytes, long departureNanos) {
+        boolean windowFull = roundBytes + sizeBytes > windowBytes;
+        if (windowFull || departureNanos >= roundStartNanos + roundTripNanos) {
+            windowBytes = Math.clamp(2L * roundBytes + (windowFull ? sizeBytes : 0), windowBytes, MAX_WINDOW_BYTES);
+            roundStartNanos = Math.max(departureNanos, roundStartNanos + roundTripNanos);
+            roundBytes = 0;
+        }
+        roundBytes += sizeBytes;
+        return Math.max(0, roundStartNanos - departureNanos);
+    }
+
+    private void releaseHeldDeliveries() {
+        List<Delivery> held = heldDeliveries;
+        heldDeliveries = null;
+        if (held != null) {
+            // They go ahead of any message that arrives later, because events of equal time keep their order.
+            held.forEach(delivery -> process.events.schedule(delivery, process.getNanoTime()));
+        }
+    }
+
+    private void scheduleSilenceTimeout(long closeNanos) {
+        endOutage();
+        outage = new Outage(closeNanos, process.schedule(closeNanos - process.getNanoTime(), () -> {
+            Listener notified = listener;
+            close();
+            if (notified != null) {
+                notified.onClosed();
+            }
+        }));
+    }
+
+    private void endOutage() {
+        if (outage != null) {
+            outage.timer().cancel();
+            outage = null;
+        }
+    }
+
+    /** Closes this end without telling the remote end or the listener. */
+    void release() {
+        closed = true;
+        listener = null;
+        heldDeliveries = null;
+        endOutage();
+        process.transport.removeLink(this);
+    }
+
+    private record Outage(long closeNanos, Cancellable timer) {}
+
+    private static final class CloseNotice extends ProcessEvent {
+        private final SimulatedLink link;
+
+        CloseNotice(SimulatedLink link) {
+            this.link = link;
+        }
+
+        @Override
+        NodeProcess getProcess() {
+            return link.process;
+        }
+
+        @Override
+        void handle() {
+            Listener notified = link.listener;
+            if (notified == null || link.isInboundBlocked()) {
+                link.startOutage();
+            } else {
+                link.release();
+                notified.onClosed();
+            }
+        }
+    }
+
+    private static final class SilenceNotice extends Event {
+        private final SimulatedLink link;
+
+        SilenceNotice(SimulatedLink link) {
+            this.link = link;
+        }
+
+        @Override
+        protected void run() {
+            link.startOutage();
+        }
+    }
+}

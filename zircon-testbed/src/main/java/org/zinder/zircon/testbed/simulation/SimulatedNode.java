@@ -1,0 +1,252 @@
+package org.zinder.zircon.testbed.simulation;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.ProtocolNode;
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.testbed.impairment.NatKind;
+import org.zinder.zircon.testbed.impairment.NodeConditions;
+
+/**
+ * One machine: an identity, an address and a disk, which outlast the processes that run on it. Call its methods between
+ * runs of the network; the getters and {@link #getScheduler} also work inside this node's own callbacks.
+ */
+public final class SimulatedNode {
+    static final int PORT = 7000;
+
+    private static final long DEFAULT_CAPACITY_BYTES = 20_000_000_000L;
+
+    /** The trace check remembers this many first nodes of the node's own tunnels, several times its guard count. */
+    private static final int MAX_ADDRESS_HANDLER_COUNT = 16;
+
+    final SimulatedNetwork network;
+    final NodeShard shard;
+
+    private final int index;
+    private final Member member;
+    private final NodeConditions conditions;
+    private final InetSocketAddress address;
+    private final SplittableRandom random;
+    private final MemoryStateStore stateStore = new MemoryStateStore();
+    private final MemoryChunkStore chunkStore;
+    private UnaryOperator<Host> hostWrapper = UnaryOperator.identity();
+    private List<SimulatedNode> addressHandlers = List.of(this);
+    private @Nullable NodeProcess process;
+    private @Nullable ProtocolNode protocolNode;
+    private long repairBytesOfPastProcesses;
+
+    SimulatedNode(
+            SimulatedNetwork network,
+            NodeShard shard,
+            int index,
+            Member member,
+            NodeConditions conditions,
+            SplittableRandom random) {
+        this.network = network;
+        this.shard = shard;
+        this.index = index;
+        this.member = member;
+        this.conditions = conditions;
+        this.address = SimulatedAddresses.createAddress(index);
+        this.random = random;
+        this.chunkStore = new MemoryChunkStore(DEFAULT_CAPACITY_BYTES, network::getChunkCostBytes);
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    /** The index of the engine shard. Callbacks of nodes with equal shard indices never run concurrently. */
+    public int getShardIndex() {
+        return shard.events.getIndex();
+    }
+
+    public Member getMember() {
+        return member;
+    }
+
+    public NodeConditions getConditions() {
+        return conditions;
+    }
+
+    public InetSocketAddress getAddress() {
+        return address;
+    }
+
+    public State getState() {
+        return process == null ? State.OFFLINE : process.getState();
+    }
+
+    public MemoryChunkStore getChunkStore() {
+        return chunkStore;
+    }
+
+    /** The protocol of the current process. Calls on it take effect at the network's current time. */
+    public ProtocolNode getProtocolNode() {
+        return Objects.requireNonNull(protocolNode, "the node is offline");
+    }
+
+    /** The timers of the current process. They run on the node's thread and end with the process. */
+    public Scheduler getScheduler() {
+        return getProcess();
+    }
+
+    /** The remote nodes of the open links. */
+    public List<SimulatedNode> getLinkedNodes() {
+        return getProcess().transport.getOpenLinks().stream()
+                .map(link -> link.remoteNode)
+                .toList();
+    }
+
+    /** The repair bytes that all processes of this node have sent, with headers and retransmissions. */
+    public long getRepairBytes() {
+        return repairBytesOfPastProcesses + (process == null ? 0 : process.uplink.getRepairBytes());
+    }
+
+    /** Wraps the host of every later start, after the network's wrapper. */
+    public void setHostWrapper(UnaryOperator<Host> hostWrapper) {
+        this.hostWrapper = hostWrapper;
+    }
+
+    /** Starts a process on the current disk. */
+    public void start() {
+        Host host = startHost();
+        protocolNode = new ProtocolNode(host, network.createSettings(this));
+        protocolNode.start();
+    }
+
+    /** Starts a process without a protocol node and returns its host, for tests of single layers. */
+    public Host startHost() {
+        if (process != null) {
+            throw new IllegalStateException(this + " is already started");
+        }
+        process = new NodeProcess(this, random.split());
+        chunkStore.attach(process);
+        Cryptography cryptography = new SimulatedCryptography(process);
+        Host host = new Host(process, random.split(), process.transport, cryptography, chunkStore, stateStore);
+        return hostWrapper.apply(network.wrapHost(this, host));
+    }
+
+    /** Ends the process silently. Its peers find out by timeout. */
+    public void crash() {
+        repairBytesOfPastProcesses = getRepairBytes();
+        getProcess().setState(State.OFFLINE);
+        getProcess().transport.discardLinks();
+        process = null;
+        protocolNode = null;
+    }
+
+    /** Ends the process after it has saved its state and closed its links. */
+    public void stop() {
+        getProtocolNode().stop();
+        crash();
+    }
+
+    /** Crashes the process, if there is one, and starts another on the same disk. */
+    public void restart() {
+        if (process != null) {
+            crash();
+        }
+        start();
+    }
+
+    /** Deletes the chunks and the saved state of an offline node. It keeps its identity. */
+    public void wipeDisk() {
+        if (process != null) {
+            throw new IllegalStateException(this + " must be offline to wipe its disk");
+        }
+        chunkStore.wipeChunks();
+        stateStore.state = null;
+    }
+
+    /** Freezes the process. Its clock keeps running, and its timers and messages wait. */
+    public void pause() {
+        getProcess().setState(State.PAUSED);
+    }
+
+    public void resume() {
+        getProcess().setState(State.RUNNING);
+    }
+
+    /** An index-based hash keeps the iteration order of hash maps independent of the JVM. */
+    @Override
+    public int hashCode() {
+        return index;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other;
+    }
+
+    @Override
+    public String toString() {
+        return "node " + index;
+    }
+
+    @Nullable
+    NodeProcess findRunningProcess() {
+        return process != null && process.isRunning() ? process : null;
+    }
+
+    void refreshOutages() {
+        if (process != null) {
+            process.transport.getOpenLinks().forEach(SimulatedLink::refreshOutage);
+        }
+    }
+
+    /** A symmetric NAT uses another port for each destination. */
+    InetSocketAddress getAddressSeenBy(SimulatedNode observer) {
+        return conditions.natKind() == NatKind.SYMMETRIC
+                ? new InetSocketAddress(address.getAddress(), PORT + 1 + observer.index % 50_000)
+                : address;
+    }
+
+    /** An immutable list of this node and the first nodes of its recent tunnels. */
+    List<SimulatedNode> getAddressHandlers() {
+        return addressHandlers;
+    }
+
+    void addAddressHandler(SimulatedNode firstNode) {
+        if (!addressHandlers.contains(firstNode)) {
+            addressHandlers = Stream.concat(
+                            Stream.of(this, firstNode), addressHandlers.stream().skip(1))
+                    .limit(MAX_ADDRESS_HANDLER_COUNT + 1)
+                    .toList();
+        }
+    }
+
+    private NodeProcess getProcess() {
+        return Objects.requireNonNull(process, "the node is offline");
+    }
+
+    /** Whether the node has a process, and whether that process runs. */
+    public enum State {
+        RUNNING,
+        PAUSED,
+        OFFLINE
+    }
+
+    private static final class MemoryStateStore implements StateStore {
+        private @Nullable SavedState state;
+
+        @Override
+        public @Nullable SavedState load() {
+            return state;
+        }
+
+        @Override
+        public void save(SavedState state) {
+            this.state = state;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package org.zinder.zircon.testbed.simulation;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.testbed.impairment.NatKind;
+
+/** The socket of one node process: its open links, its NAT mappings and its downlink. */
+final class SimulatedTransport implements Transport {
+    private final NodeProcess process;
+    private final List<SimulatedLink> openLinks = new ArrayList<>();
+    private final double downlinkNanosPerByte;
+
+    /** When the NAT stops admitting each node that was dialed or punched toward, by node index. */
+    private final Int2LongMap mappingExpiryNanos = new Int2LongOpenHashMap(0);
+
+    private @Nullable Consumer<Link> acceptor;
+    private long downlinkBusyUntilNanos;
+
+    SimulatedTransport(NodeProcess process) {
+        this.process = process;
+        this.downlinkNanosPerByte = 1e9 / process.node.getConditions().downlinkBytesPerSecond();
+    }
+
+    @Override
+    public void listen(Consumer<Link> acceptor) {
+        this.acceptor = acceptor;
+    }
+
+    @Override
+    public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
+        punchHole(address);
+        Dial.start(process, process.node.network.findNode(address), callback);
+    }
+
+    @Override
+    public void punchHole(InetSocketAddress address) {
+        if (process.node.getConditions().natKind() != NatKind.PORT_RESTRICTED) {
+            return;
+        }
+        SimulatedNode target = process.node.network.findNode(address);
+        if (target != null) {
+            long nowNanos = process.getNanoTime();
+            mappingExpiryNanos.values().removeIf((long expiryNanos) -> expiryNanos <= nowNanos);
+            mappingExpiryNanos.put(target.getIndex(), nowNanos + NatKind.MAPPING_TIMEOUT.toNanos());
+        }
+    }
+
+    @Override
+    public int getUplinkBytesPerSecond() {
+        return (int) Math.min(Integer.MAX_VALUE, process.node.getConditions().uplinkBytesPerSecond());
+    }
+
+    /** Whether a handshake from {@code dialer} passes the NAT and finds a listener. */
+    boolean admits(SimulatedNode dialer) {
+        return acceptor != null
+                && switch (process.node.getConditions().natKind()) {
+                    case NONE -> true;
+                    case SYMMETRIC -> false;
+                    case PORT_RESTRICTED -> dialer.getConditions().natKind() != NatKind.SYMMETRIC && hasMapping(dialer);
+                };
+    }
+
+    void accept(Link link) {
+        Objects.requireNonNull(acceptor).accept(link);
+    }
+
+    void addLink(SimulatedLink link) {
+        link.openIndex = openLinks.size();
+        openLinks.add(link);
+        if (!link.getRemoteEnd().process.isRunning()) {
+            link.startOutage();
+        }
+    }
+
+    void removeLink(SimulatedLink link) {
+        SimulatedLink last = openLinks.removeLast();
+        if (last != link) {
+            last.openIndex = link.openIndex;
+            openLinks.set(link.openIndex, last);
+        }
+    }
+
+    List<SimulatedLink> getOpenLinks() {
+        return openLinks;
+    }
+
+    /** Drops the references into the protocol of a crashed process, so that remote ends do not keep it in memory. */
+    void discardLinks() {
+        acceptor = null;
+        while (!openLinks.isEmpty()) {
+            openLinks.getLast().release();
+        }
+    }
+
+    void refreshRemoteEnds() {
+        openLinks.forEach(link -> link.getRemoteEnd().refreshOutage());
+    }
+
+    /**
+     * Charges a chunk to the downlink, which received it while the sender's uplink sent it. Returns true if that is
+     * finished, and otherwise schedules {@code delivery} again for that time.
+     */
+    boolean passDownlink(Delivery delivery) {
+        long nowNanos = process.getNanoTime();
+        long durationNanos = (long) (PacketModel.getWireBytes(delivery.sizeBytes) * downlinkNanosPerByte);
+        long startNanos = nowNanos - delivery.serializationNanos;
+        downlinkBusyUntilNanos = Math.max(downlinkBusyUntilNanos, startNanos) + durationNanos;
+        if (downlinkBusyUntilNanos <= nowNanos) {
+            return true;
+        }
+        delivery.serializationNanos = 0;
+        process.events.schedule(delivery, downlinkBusyUntilNanos);
+        return false;
+    }
+
+    private boolean hasMapping(SimulatedNode dialer) {
+        return mappingExpiryNanos.get(dialer.getIndex()) > process.getNanoTime()
+                || openLinks.stream().anyMatch(link -> link.remoteNode == dialer);
+    }
+}
