@@ -1,5 +1,7 @@
 package org.zinder.zircon.node.http;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
@@ -11,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import org.zinder.zircon.node.http.server.HttpListener;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
+import org.zinder.zircon.node.transfer.FileService;
 
 /** One node's HTTP API and web page, as described in {@code docs/http-api.md}. */
 public final class ApiServer implements AutoCloseable {
@@ -48,11 +51,34 @@ public final class ApiServer implements AutoCloseable {
         var chunks = new ChunkEndpoints(network);
         router.addPrefixRoute(GET, "/v1/chunks/", Access.READ, chunks::getChunk);
         router.addRoute(PUT, "/v1/chunks", Access.FULL, chunks::putChunk);
+        addPageRoutes(router, authenticator);
+        addFileRoutes(router, authenticator, new FileService(network));
+        return new ApiServer(HttpListener.bind(address, router));
+    }
+
+    private static void addPageRoutes(Router router, Authenticator authenticator) {
         router.addRoute(GET, "/", Access.PUBLIC, exchange -> PageEndpoints.sendAsset(exchange, "index.html"));
         router.addPrefixRoute(GET, "/assets/", Access.PUBLIC, PageEndpoints::sendAsset);
         router.addRoute(POST, "/v1/sign-ins", Access.FULL, authenticator::createSignIn);
         router.addRoute(POST, "/v1/sessions", Access.PUBLIC, authenticator::createSession);
-        return new ApiServer(HttpListener.bind(address, router));
+    }
+
+    private static void addFileRoutes(Router router, Authenticator authenticator, FileService service) {
+        var guard = new TransferGuard();
+        var files = new FileEndpoints(service);
+        router.addRoute(POST, "/v1/files", Access.FULL, guard.wrapHandler(files::publishFile));
+        router.addPrefixRoute(GET, "/v1/uploads/", Access.FULL, files::getUploadProgress);
+        router.addPrefixRoute(GET, "/v1/files/", Access.READ, guard.wrapPrefixHandler(files::getFile));
+        router.addPrefixRoute(GET, "/v1/checks/", Access.READ, guard.wrapPrefixHandler(files::checkFile));
+        var tickets = new TicketEndpoints(service, files);
+        router.addRoute(POST, "/v1/tickets", Access.READ, guard.wrapHandler(tickets::createTicket));
+        router.addPrefixRoute(GET, "/v1/tickets/", Access.READ, tickets::getProgress);
+        router.addPrefixRoute(GET, TicketEndpoints.URL_PREFIX, Access.PUBLIC, guard.wrapPrefixHandler(tickets::getFile));
+        router.addRoute(DELETE, "/v1/sessions", Access.READ, exchange -> {
+            authenticator.deleteSession(exchange);
+            tickets.revokeTickets();
+            exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
+        });
     }
 
     /** The bound address. */

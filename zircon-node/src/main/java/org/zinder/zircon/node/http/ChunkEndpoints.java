@@ -44,7 +44,9 @@ final class ChunkEndpoints {
 
     /** {@code PUT /v1/chunks}. */
     void putChunk(Exchange exchange) throws IOException, InterruptedException {
-        requirePublisher(network);
+        if (!network.canInsert()) {
+            throw Problem.forbidden("publishing needs a node with a publisher invite");
+        }
         byte[] bytes = exchange.readBody(Chunk.SIZE_BYTES);
         if (bytes.length != Chunk.SIZE_BYTES) {
             throw Problem.badRequest("the body must have exactly " + Chunk.SIZE_BYTES + " bytes, got " + bytes.length);
@@ -55,12 +57,6 @@ final class ChunkEndpoints {
         }
         exchange.sendJson(
                 HttpResponseStatus.CREATED, new KeyResponse(chunk.getKey().toHex()));
-    }
-
-    static void requirePublisher(ChunkNetwork network) {
-        if (!network.canInsert()) {
-            throw Problem.forbidden("only a node with a publisher invite may insert");
-        }
     }
 
     private static ChunkKey parseKey(String hexKey) {

@@ -28,7 +28,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_QUEUED_PART_COUNT = 8;
 
     /** How long a client may send or accept nothing. A paused player reconnects with a Range header. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     /** How long input is discarded after the last response, so that a TCP reset does not destroy that response. */
     private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(5);

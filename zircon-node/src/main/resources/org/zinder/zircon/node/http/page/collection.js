@@ -89,7 +89,7 @@ export class Collection {
 
   async #loadEntries() {
     this.#refreshList();
-    const response = await request(`/v1/entries/${this.#root.id}`, { signal: this.#controller.signal });
+    const response = await request(`/v1/files/${this.#root.id}`, { signal: this.#controller.signal });
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     let partialLine = "";
     let refreshMillis = -Infinity;
@@ -98,7 +98,8 @@ export class Collection {
       partialLine = lines.pop();
       for (const line of lines) {
         const { path, sizeBytes } = JSON.parse(line);
-        this.#entries.push({ path, sizeBytes, foldedPath: foldText(path) });
+        const isEmptyDirectory = path.endsWith("/");
+        if (!isEmptyDirectory) this.#entries.push({ path, sizeBytes, foldedPath: foldText(path) });
       }
       if (performance.now() - refreshMillis > REFRESH_INTERVAL_MILLIS) {
         this.#refreshList();

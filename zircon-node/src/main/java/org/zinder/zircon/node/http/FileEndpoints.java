@@ -1,0 +1,91 @@
+package org.zinder.zircon.node.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.zinder.zircon.core.file.EntryPaths;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Problem;
+import org.zinder.zircon.node.http.server.RequestTarget;
+import org.zinder.zircon.node.transfer.FileService;
+import org.zinder.zircon.node.transfer.HealthSummary;
+import org.zinder.zircon.node.transfer.Publication;
+
+/** Publishes, fetches, lists and checks files and directories. */
+final class FileEndpoints {
+    private final FileService files;
+
+    record LinkResponse(String link) {}
+
+    record EntryLine(String path, long sizeBytes) {}
+
+    FileEndpoints(FileService files) {
+        this.files = files;
+    }
+
+    /** {@code POST /v1/files}. */
+    void publishFile(Exchange exchange) throws IOException {
+        RequestTarget query = exchange.getTarget();
+        String name = Objects.requireNonNullElse(query.getParameter("name"), "");
+        Metadata metadata =
+                switch (query.getParameter("kind")) {
+                    case null -> Metadata.ofFile(name);
+                    case "file" -> Metadata.ofFile(name);
+                    case "directory" -> Metadata.ofDirectory(name);
+                    default -> throw Problem.badRequest("kind must be file or directory");
+                };
+        FileLink link = files.publish(
+                metadata, exchange.getBody(), query.getParameter("upload"), exchange.getHeader("zircon-resume-token"));
+        exchange.sendJson(HttpResponseStatus.CREATED, new LinkResponse(link.toUri()));
+    }
+
+    /** {@code GET /v1/uploads/{uploadId}}. */
+    void getUploadProgress(Exchange exchange, String uploadId) throws IOException {
+        exchange.sendJson(
+                HttpResponseStatus.OK,
+                files.getUploadProgress(uploadId).orElseThrow(() -> Problem.notFound("no running upload has this id")));
+    }
+
+    /** {@code GET /v1/files/{id}[/path]}. */
+    void getFile(Exchange exchange, String idAndPath) throws IOException {
+        boolean raw = "true".equals(exchange.getTarget().getParameter("raw"));
+        sendTarget(exchange, Resource.parseTarget(idAndPath), raw, _ -> {});
+    }
+
+    /** Sends a file's bytes or a directory's listing. With {@code raw}, a directory is the whole packed collection. */
+    void sendTarget(Exchange exchange, LinkTarget target, boolean raw, LongConsumer onBytesSent) throws IOException {
+        try (Publication publication = files.open(target.link())) {
+            Resource resource = Resource.resolveTarget(publication, target);
+            if (raw || !resource.directory()) {
+                new FileResponse(exchange, publication, resource, onBytesSent).send();
+                return;
+            }
+            JsonLines lines = new JsonLines(exchange);
+            if (!exchange.isHead()) {
+                publication.forEachEntry(
+                        EntryPaths.toPrefix(target.path()),
+                        entry -> lines.writeLine(new EntryLine(entry.path(), entry.sizeBytes())));
+            }
+            lines.flush();
+        }
+    }
+
+    /** {@code GET /v1/checks/{id}[/path]}. */
+    void checkFile(Exchange exchange, String idAndPath) throws IOException {
+        LinkTarget target = Resource.parseTarget(idAndPath);
+        try (Publication publication = files.open(target.link())) {
+            JsonLines lines = new JsonLines(exchange);
+            HealthSummary summary = publication.check(target.path(), health -> {
+                lines.writeLine(Map.of("file", health));
+                lines.flush();
+            });
+            lines.writeLine(Map.of("summary", summary));
+            lines.flush();
+        }
+    }
+}

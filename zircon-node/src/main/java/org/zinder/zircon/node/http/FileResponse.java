@@ -1,0 +1,120 @@
+package org.zinder.zircon.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URLEncoder;
+import java.util.HexFormat;
+import java.util.function.LongConsumer;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Sha256;
+import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Problem;
+import org.zinder.zircon.node.transfer.Publication;
+
+/** Sends a file, or the range of it that the request selects. */
+final class FileResponse {
+    private static final int ENTITY_TAG_BYTES = 16;
+
+    private final Exchange exchange;
+    private final Publication publication;
+    private final Resource resource;
+    private final LongConsumer onBytesSent;
+    private final String entityTag;
+    private final long sizeBytes;
+
+    FileResponse(Exchange exchange, Publication publication, Resource resource, LongConsumer onBytesSent) {
+        this.exchange = exchange;
+        this.publication = publication;
+        this.resource = resource;
+        this.onBytesSent = onBytesSent;
+        this.entityTag = computeEntityTag(resource.target());
+        this.sizeBytes = resource.content().sizeBytes();
+    }
+
+    void send() throws IOException {
+        HttpHeaders headers = createHeaders();
+        String ifMatch = exchange.getHeader(HttpHeaderNames.IF_MATCH);
+        if (ifMatch != null && !matchesEntityTag(ifMatch)) {
+            throw new Problem(HttpResponseStatus.PRECONDITION_FAILED, "If-Match names another file");
+        }
+        String ifNoneMatch = exchange.getHeader(HttpHeaderNames.IF_NONE_MATCH);
+        if (ifNoneMatch != null && matchesEntityTag(ifNoneMatch)) {
+            exchange.startResponse(HttpResponseStatus.NOT_MODIFIED, headers, sizeBytes);
+            return;
+        }
+        switch (selectRange()) {
+            case RangeSelection.Whole _ -> sendRange(HttpResponseStatus.OK, headers, 0, sizeBytes);
+            case RangeSelection.Part(long offset, long lengthBytes) -> {
+                String range = "bytes " + offset + "-" + (offset + lengthBytes - 1) + "/" + sizeBytes;
+                headers.set(HttpHeaderNames.CONTENT_RANGE, range);
+                sendRange(HttpResponseStatus.PARTIAL_CONTENT, headers, offset, lengthBytes);
+            }
+            case RangeSelection.Unsatisfiable _ -> {
+                exchange.setHeader(HttpHeaderNames.CONTENT_RANGE, "bytes */" + sizeBytes);
+                throw new Problem(
+                        HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE,
+                        "the range selects none of the file's " + sizeBytes + " bytes");
+            }
+        }
+    }
+
+    private boolean matchesEntityTag(String header) {
+        return header.equals("*") || header.contains(entityTag);
+    }
+
+    private RangeSelection selectRange() {
+        String ifRange = exchange.getHeader(HttpHeaderNames.IF_RANGE);
+        return ifRange == null || ifRange.equals(entityTag)
+                ? RangeSelection.parse(exchange.getHeader(HttpHeaderNames.RANGE), sizeBytes)
+                : new RangeSelection.Whole();
+    }
+
+    private void sendRange(HttpResponseStatus status, HttpHeaders headers, long offset, long lengthBytes)
+            throws IOException {
+        if (exchange.isHead() || lengthBytes == 0) {
+            exchange.startResponse(status, headers, lengthBytes);
+            return;
+        }
+        try (InputStream content = publication.openRange(resource.content(), offset, lengthBytes)) {
+            byte[] buffer = new byte[Chunk.SIZE_BYTES];
+            // Read before the headers, so that an unavailable file gets 404 or 503 and not an aborted 200.
+            int count = content.read(buffer);
+            OutputStream body = exchange.startResponse(status, headers, lengthBytes);
+            for (; count >= 0; count = content.read(buffer)) {
+                body.write(buffer, 0, count);
+                onBytesSent.accept(count);
+            }
+        }
+    }
+
+    private HttpHeaders createHeaders() {
+        String encodedName =
+                URLEncoder.encode(resource.name(), UTF_8).replace("+", "%20").replace("*", "%2A");
+        String asciiName = resource.name().replaceAll("[^ -~]|[\"\\\\%]", "_");
+        // Always an attachment: media elements and players ignore this, and a browser never renders the raw file.
+        String disposition = resource.name().isEmpty()
+                ? "attachment"
+                : "attachment; filename=\"" + asciiName + "\"; filename*=UTF-8''" + encodedName;
+        return new DefaultHttpHeaders()
+                .set(HttpHeaderNames.ACCEPT_RANGES, "bytes")
+                .set(HttpHeaderNames.CONTENT_DISPOSITION, disposition)
+                .set(HttpHeaderNames.CONTENT_TYPE, resource.mediaType())
+                .set(HttpHeaderNames.ETAG, entityTag)
+                .set("zircon-kind", resource.directory() ? "directory" : "file")
+                .set("zircon-name", encodedName);
+    }
+
+    /** Content is immutable, so the target identifies it. The hash keeps the link out of a client's download records. */
+    private static String computeEntityTag(LinkTarget target) {
+        byte[] digest = Sha256.computeDigest((target.link().getId() + "/" + target.path()).getBytes(UTF_8));
+        return '"' + HexFormat.of().formatHex(digest, 0, ENTITY_TAG_BYTES) + '"';
+    }
+}

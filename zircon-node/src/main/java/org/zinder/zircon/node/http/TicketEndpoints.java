@@ -1,0 +1,141 @@
+package org.zinder.zircon.node.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Problem;
+import org.zinder.zircon.node.transfer.FileService;
+import org.zinder.zircon.node.transfer.Publication;
+
+/**
+ * Tickets for clients that cannot send a header, such as media elements and players. A ticket URL grants reading one
+ * file or directory. It holds no link, name or token, so a player's history reveals nothing once it has expired.
+ */
+final class TicketEndpoints {
+    static final String URL_PREFIX = "/t/";
+
+    private static final int MAX_TICKET_COUNT = 256;
+    private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
+
+    /** Beyond this count a new ticket's publication is not kept open, and each of its requests fetches the root. */
+    private static final int MAX_OPEN_PUBLICATION_COUNT = 16;
+
+    private static final Duration PUBLICATION_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final FileService files;
+    private final FileEndpoints fileEndpoints;
+    private final TokenTable<Ticket> tickets = new TokenTable<>(MAX_TICKET_COUNT, IDLE_TIMEOUT, System::nanoTime);
+    private final Semaphore openPublications = new Semaphore(MAX_OPEN_PUBLICATION_COUNT);
+
+    private record Ticket(LinkTarget target, AtomicLong sentBytes, AtomicBoolean recentlyUsed) {
+        void addSentBytes(long count) {
+            sentBytes.addAndGet(count);
+            recentlyUsed.set(true);
+        }
+    }
+
+    /** {@code link} is pasted text, and {@code path} is relative to any path in it. */
+    record TicketRequest(@Nullable String link, @Nullable String path) {}
+
+    /** {@code link} and {@code id} have no path, and {@code path} is relative to them. */
+    record TicketResponse(
+            String ticket,
+            String url,
+            String link,
+            String id,
+            String path,
+            boolean directory,
+            String name,
+            String mediaType,
+            long sizeBytes) {}
+
+    record ProgressResponse(long sentBytes) {}
+
+    TicketEndpoints(FileService files, FileEndpoints fileEndpoints) {
+        this.files = files;
+        this.fileEndpoints = fileEndpoints;
+    }
+
+    /** {@code POST /v1/tickets}. */
+    void createTicket(Exchange exchange) throws IOException {
+        TicketRequest request = exchange.readJson(TicketRequest.class);
+        LinkTarget target = Resource.appendPath(
+                LinkTarget.parse(Objects.requireNonNullElse(request.link(), "")),
+                Objects.requireNonNullElse(request.path(), ""));
+        try (Publication publication = files.open(target.link())) {
+            Resource resource = Resource.resolveTarget(publication, target);
+            Ticket ticket = new Ticket(resource.target(), new AtomicLong(), new AtomicBoolean());
+            keepPublicationOpen(ticket);
+            exchange.sendJson(HttpResponseStatus.CREATED, createResponse(tickets.issueToken(ticket), resource));
+        }
+    }
+
+    /** {@code GET /v1/tickets/{ticket}}. */
+    void getProgress(Exchange exchange, String token) throws IOException {
+        exchange.sendJson(
+                HttpResponseStatus.OK,
+                new ProgressResponse(useTicket(token).sentBytes().get()));
+    }
+
+    /** {@code GET /t/{ticket}[/path]}. */
+    void getFile(Exchange exchange, String tokenAndPath) throws IOException {
+        String[] parts = tokenAndPath.split("/", 2);
+        Ticket ticket = useTicket(parts[0]);
+        LinkTarget target = Resource.appendPath(ticket.target(), parts.length == 2 ? parts[1] : "");
+        fileEndpoints.sendTarget(exchange, target, false, ticket::addSentBytes);
+    }
+
+    void revokeTickets() {
+        tickets.clear();
+    }
+
+    private Ticket useTicket(String token) {
+        Ticket ticket = tickets.useToken(token);
+        if (ticket == null) {
+            throw Problem.forbidden("this address has expired; open the link again");
+        }
+        ticket.recentlyUsed().set(true);
+        return ticket;
+    }
+
+    /** Open publications of one link share its manifest, so the first read and each seek skip one or two fetches. */
+    private void keepPublicationOpen(Ticket ticket) throws IOException {
+        Publication publication = files.open(ticket.target().link());
+        if (!openPublications.tryAcquire()) {
+            publication.close();
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            try (publication) {
+                do {
+                    Thread.sleep(PUBLICATION_IDLE_TIMEOUT);
+                } while (ticket.recentlyUsed().getAndSet(false));
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            } finally {
+                openPublications.release();
+            }
+        });
+    }
+
+    private static TicketResponse createResponse(String token, Resource resource) {
+        LinkTarget target = resource.target();
+        return new TicketResponse(
+                token,
+                URL_PREFIX + token,
+                target.link().toUri(),
+                target.link().getId(),
+                target.path(),
+                resource.directory(),
+                resource.name(),
+                resource.mediaType(),
+                resource.content().sizeBytes());
+    }
+}

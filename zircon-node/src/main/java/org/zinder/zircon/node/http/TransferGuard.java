@@ -1,0 +1,55 @@
+package org.zinder.zircon.node.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Semaphore;
+import org.zinder.zircon.core.file.MalformedContentException;
+import org.zinder.zircon.node.http.server.Problem;
+import org.zinder.zircon.node.http.server.Handler;
+import org.zinder.zircon.node.transfer.TransferException;
+
+/** Limits a node's concurrent file requests, and turns the transfer layer's exceptions into problems. */
+final class TransferGuard {
+    /** A request beyond this count gets 503 at once. */
+    static final int MAX_TRANSFER_COUNT = 128;
+
+    private final Semaphore permits = new Semaphore(MAX_TRANSFER_COUNT);
+
+    Router.PrefixHandler wrapPrefixHandler(Router.PrefixHandler handler) {
+        return (exchange, suffix) -> wrapHandler(_ -> handler.handle(exchange, suffix)).handle(exchange);
+    }
+
+    Handler wrapHandler(Handler handler) {
+        return exchange -> {
+            if (!permits.tryAcquire()) {
+                throw Problem.retryLater("the node already runs " + MAX_TRANSFER_COUNT + " transfers; retry later");
+            }
+            try {
+                handler.handle(exchange);
+            } catch (TransferException e) {
+                throw createProblem(getStatus(e.getReason()), e);
+            } catch (MalformedContentException e) {
+                throw createProblem(HttpResponseStatus.UNPROCESSABLE_ENTITY, e);
+            } catch (IllegalArgumentException e) {
+                throw createProblem(HttpResponseStatus.BAD_REQUEST, e);
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            } finally {
+                permits.release();
+            }
+        };
+    }
+
+    private static Problem createProblem(HttpResponseStatus status, Exception cause) {
+        return new Problem(status, String.valueOf(cause.getMessage()));
+    }
+
+    private static HttpResponseStatus getStatus(TransferException.Reason reason) {
+        return switch (reason) {
+            case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case RETRY_LATER -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case NOT_PUBLISHER -> HttpResponseStatus.FORBIDDEN;
+            case CONTENT_CHANGED -> HttpResponseStatus.CONFLICT;
+        };
+    }
+}

@@ -1,0 +1,149 @@
+package org.zinder.zircon.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.node.http.TestServer.API_TOKEN;
+import static org.zinder.zircon.node.http.TestServer.NO_BODY;
+import static org.zinder.zircon.node.http.TestServer.assertProblem;
+import static org.zinder.zircon.node.http.TestServer.createBytes;
+import static org.zinder.zircon.node.http.TestServer.getHeader;
+import static org.zinder.zircon.node.http.TestServer.parseJson;
+import static org.zinder.zircon.node.http.TestServer.readStatusLine;
+import static org.zinder.zircon.node.http.TestServer.readToEnd;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+
+@Timeout(120)
+class AccessControlTest {
+    @AutoClose
+    private final TestServer server = new TestServer();
+
+    AccessControlTest() throws IOException {}
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET, /v1/status", "GET, /metrics", "GET, /v1/chunks/a", "PUT, /v1/chunks", "GET, /v1/files/a",
+        "POST, /v1/files", "GET, /v1/checks/a", "GET, /v1/uploads/a", "POST, /v1/tickets", "GET, /v1/tickets/a",
+        "POST, /v1/sign-ins", "DELETE, /v1/sessions", "GET, /v1/unknown"
+    })
+    void requestWithoutTheTokenIsUnauthorized(String method, String path) throws Exception {
+        assertProblem(server.sendWithToken("", method, path, NO_BODY), 401);
+        assertProblem(server.sendWithToken(API_TOKEN + "x", method, path, NO_BODY), 401);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "localhost:1, 200", "127.0.0.1, 200", "[::1]:8000, 200", "rebound.example, 403",
+        "127.0.0.1.example:80, 403", "localhost; script-src *, 403"
+    })
+    void onlyLocalhostAndAddressesPassTheHostCheck(String host, int expectedStatus) throws Exception {
+        try (Socket socket = server.sendRawText("GET / HTTP/1.1\r\nHost: " + host + "\r\n\r\n")) {
+            assertThat(readStatusLine(socket)).isEqualTo("HTTP/1.1 " + expectedStatus);
+        }
+    }
+
+    @Test
+    void anotherOriginIsRefusedEvenWithTheToken() throws Exception {
+        assertThat(server.get("/v1/status", "Origin", server.getOrigin()).statusCode()).isEqualTo(200);
+        assertProblem(server.get("/v1/status", "Origin", "http://127.0.0.1:1"), 403);
+        assertProblem(server.get("/v1/status", "Origin", "null"), 403);
+    }
+
+    @Test
+    void signInCodeWorksOnceAndCarriesTheLinkOutsideTheUrl() throws Exception {
+        String code = createSignInCode(Map.of("link", "zircon://secret"));
+        assertThat(code).doesNotContain("secret").doesNotContain(API_TOKEN);
+        assertProblem(server.sendWithToken(code, "GET", "/v1/status", NO_BODY), 401);
+        var session = server.postJson("", "/v1/sessions", Map.of("code", code));
+        assertThat(parseJson(session).get("link").asString()).isEqualTo("zircon://secret");
+        assertThat(getHeader(session, "set-cookie")).isEmpty();
+        assertProblem(server.postJson("", "/v1/sessions", Map.of("code", code)), 403);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "null", "[]", "{\"code\": {}}", "{\"code\""})
+    void malformedJsonGetsBadRequest(String body) throws Exception {
+        assertProblem(server.sendWithToken("", "POST", "/v1/sessions", body.getBytes(UTF_8)), 400);
+    }
+
+    @Test
+    void browserSessionOnlyReadsAndSignOutRevokesItAndTheTickets() throws Exception {
+        var session = server.postJson("", "/v1/sessions", Map.of("code", createSignInCode(Map.of())));
+        String token = parseJson(session).get("token").asString();
+        String ticketUrl = createTicketUrl(token, server.publishFile("a", NO_BODY));
+        assertProblem(server.sendWithToken(token, "POST", "/v1/files?name=a", NO_BODY), 403);
+        assertProblem(server.postJson(token, "/v1/sign-ins", Map.of()), 403);
+
+        assertThat(server.sendWithToken(token, "DELETE", "/v1/sessions", NO_BODY).statusCode()).isEqualTo(204);
+        assertProblem(server.sendWithToken(token, "GET", "/v1/status", NO_BODY), 401);
+        assertProblem(server.get(ticketUrl), 403);
+    }
+
+    @Test
+    void ticketGrantsOnlyItsOwnFileOrDirectory() throws Exception {
+        String id = server.publishDirectory("private.txt", "public/a.txt", "public/b.txt");
+        String fileUrl = createTicketUrl(API_TOKEN, " <zircon://" + id + "/public/a.txt>\n");
+        String directoryUrl = createTicketUrl(API_TOKEN, id + "/public");
+        assertThat(fileUrl).doesNotContain(id).doesNotContain("a.txt");
+        assertThat(server.sendWithToken("", "GET", fileUrl, NO_BODY).body()).asString(UTF_8).isEqualTo("public/a.txt");
+        assertThat(server.get(directoryUrl + "/b.txt").body()).asString(UTF_8).isEqualTo("public/b.txt");
+        assertProblem(server.get(fileUrl + "/..%2Fb.txt"), 404);
+        assertProblem(server.get(directoryUrl + "/..%2Fprivate.txt"), 404);
+        assertProblem(server.sendWithToken(fileUrl.substring("/t/".length()), "GET", "/v1/status", NO_BODY), 401);
+    }
+
+    @Test
+    void fetchedContentIsSandboxedAndNeverCached() throws Exception {
+        var response = server.get(createTicketUrl(API_TOKEN, server.publishFile("a.html", createBytes(10))));
+        assertThat(getHeader(response, "content-security-policy")).startsWith("sandbox; default-src 'none'");
+        assertThat(getHeader(response, "content-disposition")).startsWith("attachment");
+        assertThat(getHeader(response, "cache-control")).isEqualTo("no-store");
+        assertThat(getHeader(response, "referrer-policy")).isEqualTo("no-referrer");
+        assertThat(getHeader(response, "x-content-type-options")).isEqualTo("nosniff");
+    }
+
+    @Test
+    void assetNameCannotLeaveItsDirectory() throws Exception {
+        assertThat(server.get("/assets/pdfjs/legacy/build/pdf.min.mjs").statusCode()).isEqualTo(200);
+        assertProblem(server.get("/assets/..%2FApiServer.class"), 404);
+    }
+
+    private String createSignInCode(Map<String, String> body) throws Exception {
+        URI url = URI.create(parseJson(server.postJson(API_TOKEN, "/v1/sign-ins", body)).get("url").asString());
+        assertThat(url).hasPath("/").hasNoQuery();
+        return url.getFragment().substring("code=".length());
+    }
+
+    private String createTicketUrl(String token, String link) throws Exception {
+        return parseJson(server.postJson(token, "/v1/tickets", Map.of("link", link))).get("url").asString();
+    }
+}

@@ -1,0 +1,195 @@
+package org.zinder.zircon.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.node.http.TestServer.API_TOKEN;
+import static org.zinder.zircon.node.http.TestServer.NO_BODY;
+import static org.zinder.zircon.node.http.TestServer.assertProblem;
+import static org.zinder.zircon.node.http.TestServer.createBytes;
+import static org.zinder.zircon.node.http.TestServer.getHeader;
+import static org.zinder.zircon.node.http.TestServer.parseJson;
+import static org.zinder.zircon.node.http.TestServer.readStatusLine;
+import static org.zinder.zircon.node.http.TestServer.readToEnd;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+
+@Timeout(120)
+class FileEndpointsTest {
+    @AutoClose
+    private final TestServer server = new TestServer();
+
+    FileEndpointsTest() throws IOException {}
+
+    private final byte[] content = createBytes(1_000_000);
+
+    private String publishContent() throws Exception {
+        return "/v1/files/" + server.publishFile("film.mp4", content);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 32_768, 9_000_001})
+    void publishedFileIsFetchedUnchanged(int sizeBytes) throws Exception {
+        byte[] bytes = createBytes(sizeBytes);
+        var response = server.get("/v1/files/" + server.publishFile("film.mp4", bytes));
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(Arrays.mismatch(response.body(), bytes)).isEqualTo(-1);
+        assertThat(getHeader(response, "content-type")).isEqualTo("video/mp4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0-0, 0, 0", "40000-70000, 40000, 70000", "999990-, 999990, 999999", "-5, 999995, 999999"})
+    void rangeGetsExactlyItsBytes(String range, int first, int last) throws Exception {
+        var response = server.get(publishContent(), "Range", "bytes=" + range);
+        assertThat(response.statusCode()).isEqualTo(206);
+        assertThat(getHeader(response, "content-range")).isEqualTo("bytes " + first + "-" + last + "/1000000");
+        assertThat(response.body()).isEqualTo(Arrays.copyOfRange(content, first, last + 1));
+    }
+
+    @Test
+    void rangeBeyondTheEndReportsTheSize() throws Exception {
+        var response = server.get(publishContent(), "Range", "bytes=1000000-");
+        assertProblem(response, 416);
+        assertThat(getHeader(response, "content-range")).isEqualTo("bytes */1000000");
+    }
+
+    @Test
+    void conditionalRequestsCompareTheEntityTag() throws Exception {
+        String path = publishContent();
+        var head = server.send("HEAD", path, NO_BODY);
+        assertThat(getHeader(head, "content-length")).isEqualTo("1000000");
+        assertThat(server.network.getFetchCount()).as("HEAD fetches only the root").isOne();
+        String tag = getHeader(head, "etag");
+        String otherTag = getHeader(server.get(publishContent()), "etag");
+        assertThat(server.get(path, "If-None-Match", tag).statusCode()).isEqualTo(304);
+        assertThat(server.get(path, "If-Match", otherTag).statusCode()).isEqualTo(412);
+        assertThat(server.get(path, "Range", "bytes=1-", "If-Range", tag).statusCode()).isEqualTo(206);
+        assertThat(server.get(path, "Range", "bytes=1-", "If-Range", otherTag).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void nameInAnyScriptSurvivesContentDisposition() throws Exception {
+        String name = "Отчёт \"1+1\"; 100% *書*.html";
+        String disposition =
+                getHeader(server.get("/v1/files/" + server.publishFile(name, content)), "content-disposition");
+        assertThat(disposition).matches("attachment; filename=\"[ !#-~]+\"; filename\\*=UTF-8''[\\w%.-]+");
+        assertThat(URLDecoder.decode(disposition.substring(disposition.indexOf("''") + 2), UTF_8)).isEqualTo(name);
+    }
+
+    @Test
+    void badLinkOrNameIsRefused() throws Exception {
+        String path = publishContent();
+        assertProblem(server.get(path.substring(0, path.length() - 1)), 400);
+        assertProblem(server.get(path + "/other"), 404);
+        assertProblem(server.send("POST", "/v1/files?name=a%0D%0Ab", content), 400);
+        assertProblem(server.send("POST", "/v1/files?name=a&kind=link", content), 400);
+        assertProblem(server.send("POST", "/v1/files?name=a&kind=directory", content), 422);
+    }
+
+    @Test
+    void directoryIsListedAndItsFilesAreFetchedByPath() throws Exception {
+        String path = "/v1/files/" + server.publishDirectory("a.txt", "sub/1+1 é?.txt", "subway");
+        assertThat(new String(server.get(path).body(), UTF_8).lines()).hasSize(3);
+        assertThat(server.get(path + "/sub/").body())
+                .asString(UTF_8)
+                .isEqualTo("{\"path\":\"sub/1+1 é?.txt\",\"sizeBytes\":15}\n");
+        assertThat(server.get(path + "/sub/1+1%20%C3%A9%3F.txt").body()).asString(UTF_8).isEqualTo("sub/1+1 é?.txt");
+        assertThat(getHeader(server.get(path + "?raw=true"), "zircon-kind")).isEqualTo("directory");
+    }
+
+    @Test
+    void checkReportsEachFileAndThenTheSummary() throws Exception {
+        var response = server.get("/v1/checks/" + server.publishDirectory("a", "b"));
+        assertThat(new String(response.body(), UTF_8).lines().map(line -> line.substring(0, line.indexOf(':'))))
+                .containsExactly("{\"file\"", "{\"file\"", "{\"summary\"");
+    }
+
+    @Test
+    void failureBeforeTheFirstByteGetsRetryLater() throws Exception {
+        String id = server.publishFile("a", content);
+        ChunkKey rootKey = FileLink.parse(id).rootKey();
+        server.network.setFetchHandler(key -> key.equals(rootKey)
+                ? server.network.answerFetch(key)
+                : CompletableFuture.completedFuture(FetchResult.RETRY_LATER));
+        assertProblem(server.get("/v1/files/" + id), 503);
+    }
+
+    @Test
+    void failureInMidBodyAbortsTheConnection() throws Exception {
+        String path = publishContent();
+        List<ChunkKey> keys = server.network.getInsertedKeys();
+        keys.subList(5, keys.size() - 1).forEach(server.network::removeChunk);
+        try (Socket socket = server.startRawRequest("GET " + path)) {
+            assertThat(readStatusLine(socket)).isEqualTo("HTTP/1.1 200");
+            assertThat(readToEnd(socket)).hasSizeLessThan(content.length / 2).doesNotContain("problem+json");
+        }
+    }
+
+    @Test
+    void disconnectCancelsThePendingFetch() throws Exception {
+        String path = publishContent();
+        BlockingQueue<CompletableFuture<FetchResult>> fetches = suspendFetches();
+        CompletableFuture<FetchResult> fetch;
+        try (Socket _ = server.startRawRequest("GET " + path)) {
+            fetch = fetches.take();
+        }
+        assertThatThrownBy(fetch::get).isInstanceOf(CancellationException.class);
+    }
+
+    @Test
+    void transferBeyondTheLimitIsRefusedWhileStatusStillAnswers() throws Exception {
+        List<String> ids = new ArrayList<>();
+        for (int index = 0; index <= TransferGuard.MAX_TRANSFER_COUNT; index++) {
+            ids.add(server.publishFile("a", NO_BODY));
+        }
+        BlockingQueue<CompletableFuture<FetchResult>> fetches = suspendFetches();
+        List<Socket> sockets = new ArrayList<>();
+        for (String id : ids.subList(1, ids.size())) {
+            sockets.add(server.startRawRequest("GET /v1/files/" + id));
+            assertThat(fetches.take()).isNotDone();
+        }
+        assertProblem(server.get("/v1/files/" + ids.getFirst()), 503);
+        assertThat(server.get("/v1/status").statusCode()).isEqualTo(200);
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    private BlockingQueue<CompletableFuture<FetchResult>> suspendFetches() {
+        BlockingQueue<CompletableFuture<FetchResult>> fetches = new LinkedBlockingQueue<>();
+        server.network.setFetchHandler(_ -> {
+            var fetch = new CompletableFuture<FetchResult>();
+            fetches.add(fetch);
+            return fetch;
+        });
+        return fetches;
+    }
+}
