@@ -1,10 +1,10 @@
 package org.zinder.zircon.node.http;
 
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
-import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -73,7 +73,8 @@ public final class ApiServer implements AutoCloseable {
         var tickets = new TicketEndpoints(service, files);
         router.addRoute(POST, "/v1/tickets", Access.READ, guard.wrapHandler(tickets::createTicket));
         router.addPrefixRoute(GET, "/v1/tickets/", Access.READ, tickets::getProgress);
-        router.addPrefixRoute(GET, TicketEndpoints.URL_PREFIX, Access.PUBLIC, guard.wrapPrefixHandler(tickets::getFile));
+        router.addPrefixRoute(
+                GET, TicketEndpoints.URL_PREFIX, Access.PUBLIC, guard.wrapPrefixHandler(tickets::getFile));
         router.addRoute(DELETE, "/v1/sessions", Access.READ, exchange -> {
             authenticator.deleteSession(exchange);
             tickets.revokeTickets();

@@ -32,13 +32,12 @@ final class FileEndpoints {
     void publishFile(Exchange exchange) throws IOException {
         RequestTarget query = exchange.getTarget();
         String name = Objects.requireNonNullElse(query.getParameter("name"), "");
-        Metadata metadata =
-                switch (query.getParameter("kind")) {
-                    case null -> Metadata.ofFile(name);
-                    case "file" -> Metadata.ofFile(name);
-                    case "directory" -> Metadata.ofDirectory(name);
-                    default -> throw Problem.badRequest("kind must be file or directory");
-                };
+        Metadata metadata = switch (query.getParameter("kind")) {
+            case null -> Metadata.ofFile(name);
+            case "file" -> Metadata.ofFile(name);
+            case "directory" -> Metadata.ofDirectory(name);
+            default -> throw Problem.badRequest("kind must be file or directory");
+        };
         FileLink link = files.publish(
                 metadata, exchange.getBody(), query.getParameter("upload"), exchange.getHeader("zircon-resume-token"));
         exchange.sendJson(HttpResponseStatus.CREATED, new LinkResponse(link.toUri()));
@@ -67,9 +66,9 @@ final class FileEndpoints {
             }
             JsonLines lines = new JsonLines(exchange);
             if (!exchange.isHead()) {
-                publication.forEachEntry(
-                        EntryPaths.toPrefix(target.path()),
-                        entry -> lines.writeLine(new EntryLine(entry.path(), entry.sizeBytes())));
+                publication
+                        .listEntries(EntryPaths.toPrefix(target.path()), "", Integer.MAX_VALUE - 1)
+                        .forEach(entry -> lines.writeLine(new EntryLine(entry.path(), entry.sizeBytes())));
             }
             lines.flush();
         }

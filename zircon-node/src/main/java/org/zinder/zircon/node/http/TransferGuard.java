@@ -4,8 +4,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 import org.zinder.zircon.core.file.MalformedContentException;
-import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.http.server.Handler;
+import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.transfer.TransferException;
 
 /** Limits a node's concurrent file requests, and turns the transfer layer's exceptions into problems. */
@@ -16,7 +16,8 @@ final class TransferGuard {
     private final Semaphore permits = new Semaphore(MAX_TRANSFER_COUNT);
 
     Router.PrefixHandler wrapPrefixHandler(Router.PrefixHandler handler) {
-        return (exchange, suffix) -> wrapHandler(_ -> handler.handle(exchange, suffix)).handle(exchange);
+        return (exchange, suffix) ->
+                wrapHandler(_ -> handler.handle(exchange, suffix)).handle(exchange);
     }
 
     Handler wrapHandler(Handler handler) {

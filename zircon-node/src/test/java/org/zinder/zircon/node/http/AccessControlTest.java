@@ -2,7 +2,6 @@ package org.zinder.zircon.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinder.zircon.node.http.TestServer.API_TOKEN;
 import static org.zinder.zircon.node.http.TestServer.NO_BODY;
 import static org.zinder.zircon.node.http.TestServer.assertProblem;
@@ -10,37 +9,17 @@ import static org.zinder.zircon.node.http.TestServer.createBytes;
 import static org.zinder.zircon.node.http.TestServer.getHeader;
 import static org.zinder.zircon.node.http.TestServer.parseJson;
 import static org.zinder.zircon.node.http.TestServer.readStatusLine;
-import static org.zinder.zircon.node.http.TestServer.readToEnd;
 
 import java.io.IOException;
-import java.net.BindException;
 import java.net.Socket;
 import java.net.URI;
-import java.net.URLDecoder;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.constraints.Chars;
-import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinder.zircon.core.file.FileLink;
-import org.zinder.zircon.core.message.FetchResult;
-import org.zinder.zircon.core.model.Chunk;
-import org.zinder.zircon.core.model.ChunkKey;
 
 @Timeout(120)
 class AccessControlTest {
@@ -62,8 +41,12 @@ class AccessControlTest {
 
     @ParameterizedTest
     @CsvSource({
-        "localhost:1, 200", "127.0.0.1, 200", "[::1]:8000, 200", "rebound.example, 403",
-        "127.0.0.1.example:80, 403", "localhost; script-src *, 403"
+        "localhost:1, 200",
+        "127.0.0.1, 200",
+        "[::1]:8000, 200",
+        "rebound.example, 403",
+        "127.0.0.1.example:80, 403",
+        "localhost; script-src *, 403"
     })
     void onlyLocalhostAndAddressesPassTheHostCheck(String host, int expectedStatus) throws Exception {
         try (Socket socket = server.sendRawText("GET / HTTP/1.1\r\nHost: " + host + "\r\n\r\n")) {
@@ -73,7 +56,8 @@ class AccessControlTest {
 
     @Test
     void anotherOriginIsRefusedEvenWithTheToken() throws Exception {
-        assertThat(server.get("/v1/status", "Origin", server.getOrigin()).statusCode()).isEqualTo(200);
+        assertThat(server.get("/v1/status", "Origin", server.getOrigin()).statusCode())
+                .isEqualTo(200);
         assertProblem(server.get("/v1/status", "Origin", "http://127.0.0.1:1"), 403);
         assertProblem(server.get("/v1/status", "Origin", "null"), 403);
     }
@@ -103,7 +87,9 @@ class AccessControlTest {
         assertProblem(server.sendWithToken(token, "POST", "/v1/files?name=a", NO_BODY), 403);
         assertProblem(server.postJson(token, "/v1/sign-ins", Map.of()), 403);
 
-        assertThat(server.sendWithToken(token, "DELETE", "/v1/sessions", NO_BODY).statusCode()).isEqualTo(204);
+        assertThat(server.sendWithToken(token, "DELETE", "/v1/sessions", NO_BODY)
+                        .statusCode())
+                .isEqualTo(204);
         assertProblem(server.sendWithToken(token, "GET", "/v1/status", NO_BODY), 401);
         assertProblem(server.get(ticketUrl), 403);
     }
@@ -114,7 +100,9 @@ class AccessControlTest {
         String fileUrl = createTicketUrl(API_TOKEN, " <zircon://" + id + "/public/a.txt>\n");
         String directoryUrl = createTicketUrl(API_TOKEN, id + "/public");
         assertThat(fileUrl).doesNotContain(id).doesNotContain("a.txt");
-        assertThat(server.sendWithToken("", "GET", fileUrl, NO_BODY).body()).asString(UTF_8).isEqualTo("public/a.txt");
+        assertThat(server.sendWithToken("", "GET", fileUrl, NO_BODY).body())
+                .asString(UTF_8)
+                .isEqualTo("public/a.txt");
         assertThat(server.get(directoryUrl + "/b.txt").body()).asString(UTF_8).isEqualTo("public/b.txt");
         assertProblem(server.get(fileUrl + "/..%2Fb.txt"), 404);
         assertProblem(server.get(directoryUrl + "/..%2Fprivate.txt"), 404);
@@ -133,17 +121,22 @@ class AccessControlTest {
 
     @Test
     void assetNameCannotLeaveItsDirectory() throws Exception {
-        assertThat(server.get("/assets/pdfjs/legacy/build/pdf.min.mjs").statusCode()).isEqualTo(200);
+        assertThat(server.get("/assets/pdfjs/legacy/build/pdf.min.mjs").statusCode())
+                .isEqualTo(200);
         assertProblem(server.get("/assets/..%2FApiServer.class"), 404);
     }
 
     private String createSignInCode(Map<String, String> body) throws Exception {
-        URI url = URI.create(parseJson(server.postJson(API_TOKEN, "/v1/sign-ins", body)).get("url").asString());
+        URI url = URI.create(parseJson(server.postJson(API_TOKEN, "/v1/sign-ins", body))
+                .get("url")
+                .asString());
         assertThat(url).hasPath("/").hasNoQuery();
         return url.getFragment().substring("code=".length());
     }
 
     private String createTicketUrl(String token, String link) throws Exception {
-        return parseJson(server.postJson(token, "/v1/tickets", Map.of("link", link))).get("url").asString();
+        return parseJson(server.postJson(token, "/v1/tickets", Map.of("link", link)))
+                .get("url")
+                .asString();
     }
 }

@@ -3,34 +3,23 @@ package org.zinder.zircon.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.zinder.zircon.node.http.TestServer.API_TOKEN;
 import static org.zinder.zircon.node.http.TestServer.NO_BODY;
 import static org.zinder.zircon.node.http.TestServer.assertProblem;
 import static org.zinder.zircon.node.http.TestServer.createBytes;
 import static org.zinder.zircon.node.http.TestServer.getHeader;
-import static org.zinder.zircon.node.http.TestServer.parseJson;
 import static org.zinder.zircon.node.http.TestServer.readStatusLine;
 import static org.zinder.zircon.node.http.TestServer.readToEnd;
 
 import java.io.IOException;
-import java.net.BindException;
 import java.net.Socket;
-import java.net.URI;
 import java.net.URLDecoder;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.constraints.Chars;
-import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,7 +28,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.message.FetchResult;
-import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 
 @Timeout(120)
@@ -86,13 +74,17 @@ class FileEndpointsTest {
         String path = publishContent();
         var head = server.send("HEAD", path, NO_BODY);
         assertThat(getHeader(head, "content-length")).isEqualTo("1000000");
-        assertThat(server.network.getFetchCount()).as("HEAD fetches only the root").isOne();
+        assertThat(server.network.getFetchCount())
+                .as("HEAD fetches only the root")
+                .isOne();
         String tag = getHeader(head, "etag");
         String otherTag = getHeader(server.get(publishContent()), "etag");
         assertThat(server.get(path, "If-None-Match", tag).statusCode()).isEqualTo(304);
         assertThat(server.get(path, "If-Match", otherTag).statusCode()).isEqualTo(412);
-        assertThat(server.get(path, "Range", "bytes=1-", "If-Range", tag).statusCode()).isEqualTo(206);
-        assertThat(server.get(path, "Range", "bytes=1-", "If-Range", otherTag).statusCode()).isEqualTo(200);
+        assertThat(server.get(path, "Range", "bytes=1-", "If-Range", tag).statusCode())
+                .isEqualTo(206);
+        assertThat(server.get(path, "Range", "bytes=1-", "If-Range", otherTag).statusCode())
+                .isEqualTo(200);
     }
 
     @Test
@@ -101,7 +93,8 @@ class FileEndpointsTest {
         String disposition =
                 getHeader(server.get("/v1/files/" + server.publishFile(name, content)), "content-disposition");
         assertThat(disposition).matches("attachment; filename=\"[ !#-~]+\"; filename\\*=UTF-8''[\\w%.-]+");
-        assertThat(URLDecoder.decode(disposition.substring(disposition.indexOf("''") + 2), UTF_8)).isEqualTo(name);
+        assertThat(URLDecoder.decode(disposition.substring(disposition.indexOf("''") + 2), UTF_8))
+                .isEqualTo(name);
     }
 
     @Test
@@ -121,7 +114,9 @@ class FileEndpointsTest {
         assertThat(server.get(path + "/sub/").body())
                 .asString(UTF_8)
                 .isEqualTo("{\"path\":\"sub/1+1 é?.txt\",\"sizeBytes\":15}\n");
-        assertThat(server.get(path + "/sub/1+1%20%C3%A9%3F.txt").body()).asString(UTF_8).isEqualTo("sub/1+1 é?.txt");
+        assertThat(server.get(path + "/sub/1+1%20%C3%A9%3F.txt").body())
+                .asString(UTF_8)
+                .isEqualTo("sub/1+1 é?.txt");
         assertThat(getHeader(server.get(path + "?raw=true"), "zircon-kind")).isEqualTo("directory");
     }
 

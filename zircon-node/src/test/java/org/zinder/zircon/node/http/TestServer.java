@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import org.zinder.zircon.core.file.DirectoryEncoder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -16,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Map;
 import java.util.Random;
+import org.zinder.zircon.core.file.DirectoryEncoder;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.node.transfer.MemoryChunkNetwork;
 import tools.jackson.databind.JsonNode;
