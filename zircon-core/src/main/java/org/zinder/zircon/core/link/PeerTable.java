@@ -95,12 +95,12 @@ public final class PeerTable {
         return host.scheduler().getNanoTime() < inviteConflictUntilNanos;
     }
 
-    /** The address that most ring peers see, so that one liar cannot change it. Null without such peers. */
+    /** The address that most volunteers see, so that one liar cannot change it. Null without a link to one. */
     public @Nullable InetSocketAddress findPublicAddress() {
         InetSocketAddress majority = null;
         int lead = 0;
         for (Peer peer : peers) {
-            if (peer.isOnRing() && peer.getStatus() instanceof PeerStatus status) {
+            if (peer.getMember().role() != Role.READER && peer.getStatus() instanceof PeerStatus status) {
                 majority = lead == 0 ? status.observedAddress() : majority;
                 lead += status.observedAddress().equals(majority) ? 1 : -1;
             }
