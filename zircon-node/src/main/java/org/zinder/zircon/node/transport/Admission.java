@@ -1,0 +1,62 @@
+package org.zinder.zircon.node.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.LinkedHashSet;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Proves in a dialer's first datagram that it holds an invite. The destination id of its Initial packets is the
+ * acceptor's id followed by a MAC under the network's admission secret. Other datagrams never reach the QUIC codec.
+ */
+final class Admission {
+    private static final String MAC_ALGORITHM = "HmacSHA256";
+    private static final int INITIAL_ID_BYTES = 20;
+    private static final int MIN_INITIAL_DATAGRAM_BYTES = 1200;
+    private static final int PACKET_TYPE_MASK = 0xb0;
+    private static final int INITIAL_PACKET_TYPE = 0x80;
+    private static final int MAX_REMEMBERED_IDS = 2048;
+
+    private final Mac mac;
+    private final LinkedHashSet<Long> admittedIds = new LinkedHashSet<>();
+
+    Admission(byte[] admissionSecret) {
+        try {
+            mac = Mac.getInstance(MAC_ALGORITHM);
+            mac.init(new SecretKeySpec(admissionSecret, MAC_ALGORITHM));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK does not provide " + MAC_ALGORITHM, e);
+        }
+    }
+
+    byte[] createInitialId(long acceptorId) {
+        byte[] digest = mac.doFinal(ConnectionIds.encode(acceptorId).array());
+        return ByteBuffer.allocate(INITIAL_ID_BYTES)
+                .putLong(acceptorId)
+                .put(digest, 0, INITIAL_ID_BYTES - ConnectionIds.LENGTH_BYTES)
+                .array();
+    }
+
+    /** Whether {@code datagram} is an Initial packet with a valid MAC, and no replay of a recent one. */
+    boolean isValidInitial(ByteBuf datagram, long acceptorId) {
+        int idIndex = datagram.readerIndex() + ConnectionIds.LONG_HEADER_ID_OFFSET;
+        return datagram.readableBytes() >= MIN_INITIAL_DATAGRAM_BYTES
+                && !ConnectionIds.isDialer(acceptorId)
+                && (datagram.getByte(datagram.readerIndex()) & PACKET_TYPE_MASK) == INITIAL_PACKET_TYPE
+                && datagram.getByte(idIndex - 1) == INITIAL_ID_BYTES
+                && MessageDigest.isEqual(
+                        createInitialId(acceptorId), ByteBufUtil.getBytes(datagram, idIndex, INITIAL_ID_BYTES))
+                && !admittedIds.contains(acceptorId);
+    }
+
+    void recordAdmission(long acceptorId) {
+        admittedIds.add(acceptorId);
+        if (admittedIds.size() > MAX_REMEMBERED_IDS) {
+            admittedIds.removeFirst();
+        }
+    }
+}

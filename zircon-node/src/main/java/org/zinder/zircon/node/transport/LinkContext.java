@@ -1,0 +1,11 @@
+package org.zinder.zircon.node.transport;
+
+import io.netty.channel.EventLoop;
+
+/** The parts of a transport that all its links share. */
+record LinkContext(
+        EventLoop eventLoop,
+        LinkTable links,
+        UplinkScheduler scheduler,
+        MemberTrustManager trustManager,
+        UplinkEstimator estimator) {}

@@ -1,0 +1,48 @@
+package org.zinder.zircon.node.transport;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.zinder.zircon.core.host.Link;
+
+/** Decides from one link's traffic when to probe it and when its peer counts as gone. It reads no clock. */
+final class Liveness {
+    /** While an answer is overdue, further probes replace QUIC's exponentially backed-off ones. */
+    private static final long REPROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private long receiveNanos;
+    private long deadlineNanos;
+    private long reprobeNanos;
+    private boolean isAwaitingAnswer;
+
+    Liveness(long nowNanos) {
+        receiveNanos = nowNanos;
+    }
+
+    void recordReceive(long nowNanos) {
+        receiveNanos = nowNanos;
+        isAwaitingAnswer = false;
+    }
+
+    void recordSend(long nowNanos) {
+        if (!isAwaitingAnswer) {
+            expectAnswer(nowNanos, Link.SILENCE_TIMEOUT);
+        }
+    }
+
+    /** Replaces any earlier deadline. */
+    void expectAnswer(long nowNanos, Duration timeout) {
+        isAwaitingAnswer = true;
+        deadlineNanos = nowNanos + timeout.toNanos();
+        reprobeNanos = nowNanos + REPROBE_NANOS;
+    }
+
+    boolean isExpired(long nowNanos) {
+        return isAwaitingAnswer && nowNanos - deadlineNanos >= 0;
+    }
+
+    boolean needsProbe(long nowNanos) {
+        return isAwaitingAnswer
+                ? nowNanos - reprobeNanos >= 0
+                : nowNanos - receiveNanos >= Link.KEEPALIVE_INTERVAL.toNanos();
+    }
+}

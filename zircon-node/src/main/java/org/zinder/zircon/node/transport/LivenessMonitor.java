@@ -1,0 +1,57 @@
+package org.zinder.zircon.node.transport;
+
+import java.time.Duration;
+import org.zinder.zircon.core.host.Link;
+
+/** Sends the keepalives of all links from one timer, closes silent links, and detects that this process was stopped. */
+final class LivenessMonitor {
+    static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
+
+    /** A longer gap between sweeps means a pause, a suspension or a step of the wall clock. */
+    private static final Duration MAX_SWEEP_GAP = Duration.ofSeconds(3);
+
+    private static final Duration TIMEOUT_AFTER_PAUSE = Duration.ofSeconds(3);
+
+    /** After a pause this long, every peer has closed its end. */
+    private static final Duration FATAL_PAUSE =
+            Link.KEEPALIVE_INTERVAL.plus(Link.SILENCE_TIMEOUT).plusSeconds(2);
+
+    private final LinkTable links;
+    private long sweepNanos;
+    private long sweepWallMillis;
+
+    LivenessMonitor(LinkTable links, long nowNanos, long wallMillis) {
+        this.links = links;
+        this.sweepNanos = nowNanos;
+        this.sweepWallMillis = wallMillis;
+    }
+
+    /**
+     * The monotonic clock stops while a machine is suspended, so only the wall clock shows a suspension. Since it may
+     * also be wrong, a step in it closes no link and only triggers probes.
+     */
+    void sweep(long nowNanos, long wallMillis) {
+        long gapNanos = nowNanos - sweepNanos;
+        boolean wasStopped =
+                gapNanos > MAX_SWEEP_GAP.toNanos() || wallMillis - sweepWallMillis > MAX_SWEEP_GAP.toMillis();
+        sweepNanos = nowNanos;
+        sweepWallMillis = wallMillis;
+        for (QuicLink link : links.getLinks()) {
+            if (!link.isOpen()) {
+                continue;
+            }
+            Liveness liveness = link.getLiveness();
+            if (gapNanos > FATAL_PAUSE.toNanos()) {
+                link.fail("this process was paused");
+            } else if (wasStopped) {
+                liveness.expectAnswer(nowNanos, TIMEOUT_AFTER_PAUSE);
+                link.sendKeepalive();
+            } else if (liveness.isExpired(nowNanos)) {
+                link.fail("the peer stopped responding");
+            } else if (liveness.needsProbe(nowNanos)) {
+                link.sendKeepalive();
+            }
+            link.refreshRoundTrip();
+        }
+    }
+}

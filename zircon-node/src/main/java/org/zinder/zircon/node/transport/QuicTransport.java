@@ -1,0 +1,239 @@
+package org.zinder.zircon.node.transport;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.DatagramPacket;
+import io.netty.handler.codec.quic.Quic;
+import io.netty.handler.codec.quic.QuicChannel;
+import io.netty.handler.codec.quic.QuicConnectionAddress;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.node.identity.Credentials;
+
+/**
+ * A node's UDP socket, which both dials and accepts links. The methods of {@link Transport} and of its links must be
+ * called on the event loop, and all callbacks run there. The other methods are safe for any thread.
+ */
+public final class QuicTransport implements Transport, AutoCloseable {
+    /** The dial may come a little later than the request to punch, and a datagram may be lost. */
+    private static final List<Duration> PUNCH_DELAYS =
+            List.of(Duration.ZERO, Duration.ofMillis(100), Duration.ofMillis(500));
+
+    private static final int PUNCH_BYTES = 4;
+    private static final Duration STATISTICS_INTERVAL = Duration.ofSeconds(1);
+
+    private final Channel socket;
+    private final InetSocketAddress localAddress;
+    private final EventLoop eventLoop;
+    private final SecureRandom random = new SecureRandom();
+    private final LinkTable links = new LinkTable();
+    private final TrafficMeter meter = new TrafficMeter();
+    private final Admission admission;
+    private final DatagramPacer pacer;
+    private final LinkContext linkContext;
+    private final DatagramRouter router;
+    private final List<Future<?>> timers = new ArrayList<>();
+
+    private QuicTransport(Channel socket, Credentials credentials, TransportOptions options) {
+        this.socket = socket;
+        this.localAddress = (InetSocketAddress) socket.localAddress();
+        this.eventLoop = socket.eventLoop();
+        this.admission = new Admission(credentials.getAdmissionSecret());
+        ChannelPipeline pipeline = socket.pipeline();
+        options.datagramHandlers().forEach(pipeline::addLast);
+        pipeline.addLast(new ChannelInboundHandlerAdapter());
+        OptionalLong limit = options.uploadLimitBytesPerSecond();
+        this.pacer = new DatagramPacer(
+                pipeline.lastContext(),
+                meter,
+                limit.orElse(UplinkEstimator.DEFAULT_BYTES_PER_SECOND),
+                limit.isPresent());
+        RedundancyEncoder redundancy = new RedundancyEncoder(links, pacer);
+        MemberTrustManager trustManager = new MemberTrustManager(credentials);
+        this.linkContext = new LinkContext(
+                eventLoop,
+                links,
+                new UplinkScheduler(eventLoop, pacer, redundancy),
+                trustManager,
+                new UplinkEstimator(pacer, limit));
+        this.router = new DatagramRouter(linkContext, admission, meter);
+        // The dialer's codec comes last, because the first codec that an outbound connect reaches handles it.
+        pipeline.addLast(redundancy, router)
+                .addLast(
+                        DatagramRouter.ACCEPTOR_CODEC_NAME,
+                        QuicCodecs.createAcceptorCodec(credentials, trustManager, router::onChannelAccepted))
+                .addLast(DatagramRouter.DIALER_CODEC_NAME, QuicCodecs.createDialerCodec(credentials, trustManager));
+    }
+
+    /**
+     * Opens the socket. This blocks, so it must not be called on {@code eventLoop}.
+     *
+     * @throws BindException if {@code listenAddress} is in use or is not an address of this machine
+     */
+    public static QuicTransport bind(
+            EventLoop eventLoop, InetSocketAddress listenAddress, Credentials credentials, TransportOptions options)
+            throws IOException {
+        if (!Quic.isAvailable()) {
+            throw new IOException(
+                    "the native QUIC library cannot be loaded on this platform", Quic.unavailabilityCause());
+        }
+        Channel socket = UdpSockets.bind(eventLoop, listenAddress);
+        Future<QuicTransport> transport = eventLoop
+                .submit(() -> new QuicTransport(socket, credentials, options).start())
+                .awaitUninterruptibly();
+        if (!transport.isSuccess()) {
+            socket.close().awaitUninterruptibly();
+            throw new IOException("cannot set up QUIC: " + transport.cause(), transport.cause());
+        }
+        return transport.getNow();
+    }
+
+    /** The bound address, with the actual port if port 0 was requested. */
+    public InetSocketAddress getLocalAddress() {
+        return localAddress;
+    }
+
+    /** At most one second old. */
+    public TransportStatistics getStatistics() {
+        return meter.getStatistics();
+    }
+
+    @Override
+    public int getUplinkBytesPerSecond() {
+        return linkContext.estimator().getBytesPerSecond();
+    }
+
+    @Override
+    public void listen(Consumer<Link> acceptor) {
+        router.setAcceptor(acceptor);
+    }
+
+    @Override
+    public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
+        long id = ConnectionIds.createDialerId(random);
+        QuicLink link = new QuicLink(linkContext, id, address, callback);
+        resolve(address, resolved -> connect(link, resolved));
+    }
+
+    @Override
+    public void punchHole(InetSocketAddress address) {
+        if (address.isUnresolved()) {
+            return;
+        }
+        for (Duration delay : PUNCH_DELAYS) {
+            var unused = eventLoop.schedule(() -> sendPunch(address), delay.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /**
+     * Closes all links, which tells their peers but not their listeners, and then the socket. Off the event loop, this
+     * returns once the port is free.
+     */
+    @Override
+    public void close() {
+        if (!socket.isOpen()) {
+            return;
+        }
+        eventLoop.execute(this::closeLinksAndSocket);
+        if (!eventLoop.inEventLoop()) {
+            socket.closeFuture().awaitUninterruptibly();
+        }
+    }
+
+    private QuicTransport start() {
+        LivenessMonitor monitor = new LivenessMonitor(links, System.nanoTime(), System.currentTimeMillis());
+        startTimer(LivenessMonitor.SWEEP_INTERVAL, () -> {
+            monitor.sweep(System.nanoTime(), System.currentTimeMillis());
+            linkContext.estimator().sendTrainIfDue(links, System.nanoTime());
+        });
+        startTimer(
+                STATISTICS_INTERVAL,
+                () -> meter.publish(
+                        links.countLinks(QuicLink::isOpen),
+                        linkContext.scheduler().getBacklogBytes()));
+        socket.closeFuture().addListener(closed -> timers.forEach(timer -> timer.cancel(false)));
+        socket.config().setAutoRead(true);
+        return this;
+    }
+
+    private void startTimer(Duration interval, Runnable task) {
+        timers.add(
+                eventLoop.scheduleWithFixedDelay(task, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    /** A name lookup blocks, so it runs on a thread of its own. After a failed lookup the address stays unresolved. */
+    private void resolve(InetSocketAddress address, Consumer<InetSocketAddress> callback) {
+        if (!address.isUnresolved()) {
+            eventLoop.execute(() -> callback.accept(address));
+            return;
+        }
+        Thread.ofPlatform().daemon().name("zircon-resolver").start(() -> {
+            InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+            if (!eventLoop.isShuttingDown()) {
+                eventLoop.execute(() -> callback.accept(resolved));
+            }
+        });
+    }
+
+    private void connect(QuicLink link, InetSocketAddress address) {
+        if (link.isClosed() || address.isUnresolved() || !socket.isOpen() || !links.canDial()) {
+            link.fail("the address is unresolved, the socket is closed or MAX_OUTBOUND_LINKS is reached");
+            return;
+        }
+        link.setRemoteAddress(address);
+        QuicChannel.newBootstrap(socket)
+                .remoteAddress(address)
+                .localConnectionAddress(new QuicConnectionAddress(ConnectionIds.encode(link.getId())))
+                .remoteConnectionAddress(
+                        new QuicConnectionAddress(admission.createInitialId(ConnectionIds.getPeerId(link.getId()))))
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+                .streamHandler(StreamReader.INITIALIZER)
+                .handler(new ChannelInitializer<QuicChannel>() {
+                    @Override
+                    protected void initChannel(QuicChannel channel) {
+                        link.attach(channel);
+                    }
+                })
+                .connect()
+                .addListener(connection -> {
+                    if (!connection.isSuccess()) {
+                        link.fail("the handshake failed: "
+                                + connection.cause().getClass().getName());
+                    }
+                });
+    }
+
+    private void sendPunch(InetSocketAddress address) {
+        if (socket.isOpen()) {
+            byte[] payload = new byte[PUNCH_BYTES];
+            random.nextBytes(payload);
+            pacer.write(new DatagramPacket(Unpooled.wrappedBuffer(payload), address));
+            pacer.flush();
+        }
+    }
+
+    private void closeLinksAndSocket() {
+        pacer.close();
+        for (QuicLink link : links.getLinks()) {
+            link.close();
+            link.closeChannel();
+        }
+        var unused = socket.close();
+    }
+}

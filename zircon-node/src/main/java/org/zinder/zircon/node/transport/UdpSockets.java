@@ -1,0 +1,50 @@
+package org.zinder.zircon.node.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+
+/** Opens a node's UDP socket. */
+final class UdpSockets {
+    /** Absorbs the bursts of many peers while the event loop is busy. The kernel may grant less. */
+    private static final int SOCKET_BUFFER_BYTES = 4 << 20;
+
+    private static final int MAX_DATAGRAM_BYTES = 1536;
+    private static final int MAX_READS_PER_WAKEUP = 64;
+
+    private UdpSockets() {}
+
+    /** The socket reads nothing until its auto-read option is set. */
+    static Channel bind(EventLoop eventLoop, InetSocketAddress address) throws IOException {
+        ChannelFuture binding = new Bootstrap()
+                .group(eventLoop)
+                .channel(EventLoops.getDatagramChannelType(eventLoop))
+                .option(ChannelOption.AUTO_READ, false)
+                .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+                .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new FixedRecvByteBufAllocator(MAX_DATAGRAM_BYTES).maxMessagesPerRead(MAX_READS_PER_WAKEUP))
+                .handler(new ChannelInboundHandlerAdapter())
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            BindException failure = new BindException("cannot listen on UDP address " + address.getHostString() + ":"
+                    + address.getPort() + ": " + describeFailure(address, binding.cause()));
+            failure.initCause(binding.cause());
+            throw failure;
+        }
+        return binding.channel();
+    }
+
+    private static String describeFailure(InetSocketAddress address, Throwable cause) {
+        return address.isUnresolved() ? "the host name does not resolve" : String.valueOf(cause.getMessage());
+    }
+}
