@@ -1,0 +1,174 @@
+package org.zinder.zircon.node.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/**
+ * One connection to the index. Every slot below {@link #getSlotCount} is in exactly one of two tables: it holds the chunk
+ * of a key, or it is free.
+ */
+final class ChunkIndex implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkIndex.class);
+
+    /** More slots than any disk has, and few enough that a byte offset cannot overflow. */
+    private static final long MAX_SLOT = 1L << 40;
+
+    private static final List<String> WRITER_SETUP = List.of(
+            "PRAGMA journal_mode = WAL",
+            "PRAGMA wal_autocheckpoint = 256",
+            "CREATE TABLE IF NOT EXISTS chunks (key BLOB PRIMARY KEY, slot INTEGER NOT NULL UNIQUE) WITHOUT ROWID",
+            "CREATE TABLE IF NOT EXISTS free_slots (slot INTEGER PRIMARY KEY)");
+
+    private final Path directory;
+    private final SqlConnection connection;
+
+    /** False at first: a killed process can leave a transaction in the log that is visible but was never fsynced. */
+    private boolean isLogSynced;
+
+    ChunkIndex(Path directory) throws SQLException {
+        this.directory = directory;
+        this.connection = new SqlConnection(directory.resolve(StoreLayout.INDEX_FILE_NAME));
+    }
+
+    /** Opens the connection that writes, which must be the first. Creates the index if it is missing. */
+    static ChunkIndex openWriter(Path directory) throws IOException, SQLException {
+        // SQLite gives its other files the permissions of this one.
+        PrivateFiles.openForWriting(directory.resolve(StoreLayout.INDEX_FILE_NAME))
+                .close();
+        ChunkIndex index = new ChunkIndex(directory);
+        try {
+            for (String sql : WRITER_SETUP) {
+                index.connection.executeOnce(sql);
+            }
+            return index;
+        } catch (SQLException e) {
+            index.close();
+            throw e;
+        }
+    }
+
+    OptionalLong findSlot(ChunkKey key) throws SQLException {
+        return querySlot("SELECT slot FROM chunks WHERE key = ?", (Object) key.toBytes());
+    }
+
+    OptionalLong findLowestFreeSlot() throws SQLException {
+        return querySlot("SELECT slot FROM free_slots ORDER BY slot LIMIT 1");
+    }
+
+    /** The first {@code maxCount} keys above the byte string {@code lowerBound}, up to and including {@code last}. */
+    List<ChunkKey> listKeys(byte[] lowerBound, ChunkKey last, int maxCount) throws SQLException {
+        return connection.query(
+                "SELECT key FROM chunks WHERE key > ? AND key <= ? ORDER BY key LIMIT ?",
+                ChunkIndex::readKeys,
+                lowerBound,
+                last.toBytes(),
+                maxCount);
+    }
+
+    long getSlotCount() throws SQLException {
+        long lastUsed =
+                querySlot("SELECT slot FROM chunks ORDER BY slot DESC LIMIT 1").orElse(-1);
+        long lastFree = querySlot("SELECT slot FROM free_slots ORDER BY slot DESC LIMIT 1")
+                .orElse(-1);
+        return Math.max(lastUsed, lastFree) + 1;
+    }
+
+    long countFreeSlots() throws SQLException {
+        return connection.queryLong("SELECT count(*) FROM free_slots").orElseThrow();
+    }
+
+    /** Fails if {@code slot} is in use, so a corrupt free list cannot cause a stored chunk to be overwritten. */
+    void insertChunk(ChunkKey key, long slot) throws SQLException {
+        connection.update("INSERT INTO chunks VALUES (?, ?)", key.toBytes(), slot);
+    }
+
+    void deleteChunk(ChunkKey key) throws SQLException {
+        connection.update("DELETE FROM chunks WHERE key = ?", (Object) key.toBytes());
+    }
+
+    void deleteChunkAt(long slot) throws SQLException {
+        connection.update("DELETE FROM chunks WHERE slot = ?", slot);
+    }
+
+    void insertFreeSlot(long slot) throws SQLException {
+        connection.update("INSERT INTO free_slots VALUES (?)", slot);
+    }
+
+    /** Returns whether {@code slot} was free. */
+    boolean deleteFreeSlot(long slot) throws SQLException {
+        return connection.update("DELETE FROM free_slots WHERE slot = ?", slot) > 0;
+    }
+
+    void beginTransaction() throws IOException, SQLException {
+        // An automatic checkpoint cannot restart the log while reads overlap without a gap.
+        if (!isLogSynced || Files.size(directory.resolve(StoreLayout.WAL_FILE_NAME)) > StoreLayout.MAX_WAL_BYTES) {
+            checkpoint();
+            isLogSynced = true;
+        }
+        connection.update("BEGIN IMMEDIATE");
+    }
+
+    void commitTransaction() throws SQLException {
+        connection.update("COMMIT");
+    }
+
+    void rollBackTransaction() {
+        try {
+            connection.update("ROLLBACK");
+        } catch (SQLException e) {
+            LOG.debug("SQLite has already rolled the transaction back", e);
+        }
+    }
+
+    /** Makes every visible transaction durable in the main file, and empties the write-ahead log. */
+    private void checkpoint() throws SQLException {
+        if (connection.queryLong("PRAGMA wal_checkpoint(TRUNCATE)").orElseThrow() != 0) {
+            throw new SQLException("a reader blocks the checkpoint of the write-ahead log");
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            LOG.warn("Cannot close the chunk index: {}", e.toString());
+        }
+    }
+
+    private OptionalLong querySlot(String sql, Object... parameters) throws SQLException {
+        OptionalLong slot = connection.queryLong(sql, parameters);
+        if (slot.isPresent() && (slot.getAsLong() < 0 || slot.getAsLong() > MAX_SLOT)) {
+            throw SqlConnection.createCorruptionError("the index holds a slot number that is out of range");
+        }
+        return slot;
+    }
+
+    /** SQLite has no page checksums, so a damaged page can yield any value in any order. */
+    private static List<ChunkKey> readKeys(ResultSet rows) throws SQLException {
+        List<ChunkKey> keys = new ArrayList<>();
+        while (rows.next()) {
+            byte[] bytes = rows.getBytes(1);
+            if (bytes == null || bytes.length != ChunkKey.SIZE_BYTES) {
+                throw SqlConnection.createCorruptionError("the index holds a key of the wrong size");
+            }
+            ChunkKey key = ChunkKey.read(ByteBuffer.wrap(bytes));
+            if (!keys.isEmpty() && keys.getLast().compareTo(key) >= 0) {
+                throw SqlConnection.createCorruptionError("the index holds keys out of order");
+            }
+            keys.add(key);
+        }
+        return keys;
+    }
+}

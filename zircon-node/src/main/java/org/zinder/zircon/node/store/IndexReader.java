@@ -1,0 +1,57 @@
+package org.zinder.zircon.node.store;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A queue of queries with its own connection. In WAL mode it never waits for a commit. */
+final class IndexReader {
+    private final SerialExecutor executor;
+    private final Consumer<Exception> failureListener;
+    private @Nullable ChunkIndex index;
+
+    interface Query {
+        void run(ChunkIndex index) throws IOException, SQLException;
+    }
+
+    IndexReader(Executor pool, Consumer<Exception> failureListener) {
+        this.executor = new SerialExecutor(pool);
+        this.failureListener = failureListener;
+    }
+
+    /** Runs {@code query} on the pool. Runs {@code onFailure} if it throws, the queue is full or the index is closed. */
+    void submit(Query query, Runnable onFailure) {
+        if (!executor.trySubmit(() -> runQuery(query, onFailure))) {
+            onFailure.run();
+        }
+    }
+
+    /** Waits for the running query, and closes the previous connection. */
+    synchronized void replaceIndex(@Nullable ChunkIndex replacement) {
+        if (index != null) {
+            index.close();
+        }
+        index = replacement;
+    }
+
+    private void runQuery(Query query, Runnable onFailure) {
+        try {
+            if (tryQuery(query)) {
+                return;
+            }
+        } catch (IOException | SQLException | RuntimeException e) {
+            failureListener.accept(e);
+        }
+        onFailure.run();
+    }
+
+    private synchronized boolean tryQuery(Query query) throws IOException, SQLException {
+        if (index == null) {
+            return false;
+        }
+        query.run(index);
+        return true;
+    }
+}

@@ -1,0 +1,123 @@
+package org.zinder.zircon.node.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/**
+ * An array of slots, each of which holds one record: a CRC-32C, the stamp and the chunk. The key is the chunk's hash, so
+ * a record needs nothing else to be verified and indexed. Tests override methods to inject disk faults.
+ */
+class SlotFile implements Closeable {
+    private static final int STAMP_OFFSET = Integer.BYTES;
+    private static final int CHUNK_OFFSET = STAMP_OFFSET + StampedChunk.STAMP_SIZE_BYTES;
+
+    static final int RECORD_SIZE_BYTES = CHUNK_OFFSET + Chunk.SIZE_BYTES;
+
+    private final Path directory;
+    private final FileChannel channel;
+
+    SlotFile(Path directory) throws IOException {
+        Path file = directory.resolve(StoreLayout.SLOT_FILE_NAME);
+        PrivateFiles.openForWriting(file).close();
+        PrivateFiles.syncDirectory(directory);
+        this.directory = directory;
+        this.channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        if (!tryLock(channel)) {
+            channel.close();
+            throw new IOException("the chunk store " + directory + " is in use by another node");
+        }
+    }
+
+    /** Returns null if the record is incomplete, unreadable or fails its checksum. */
+    @Nullable
+    StampedChunk read(long slot) throws ClosedChannelException {
+        ByteBuffer buffer = ByteBuffer.allocate(RECORD_SIZE_BYTES);
+        try {
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, slot * RECORD_SIZE_BYTES + buffer.position()) < 0) {
+                    return null;
+                }
+            }
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException e) {
+            // A bad sector costs one chunk. The drive remaps it when the slot is written again.
+            return null;
+        }
+        byte[] record = buffer.array();
+        if (buffer.getInt(0) != computeChecksum(record)) {
+            return null;
+        }
+        return new StampedChunk(
+                Chunk.of(Arrays.copyOfRange(record, CHUNK_OFFSET, RECORD_SIZE_BYTES)),
+                Opaque.of(Arrays.copyOfRange(record, STAMP_OFFSET, CHUNK_OFFSET)));
+    }
+
+    /** Returns null unless the slot holds the intact chunk of {@code expectedKey}. */
+    @Nullable
+    StampedChunk readVerified(long slot, ChunkKey expectedKey) throws ClosedChannelException {
+        StampedChunk stored = read(slot);
+        return stored != null && stored.getKey().equals(expectedKey) ? stored : null;
+    }
+
+    void write(long slot, StampedChunk stampedChunk) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(RECORD_SIZE_BYTES)
+                .put(STAMP_OFFSET, stampedChunk.stamp().getBytes())
+                .put(CHUNK_OFFSET, stampedChunk.chunk().getBytes());
+        buffer.putInt(0, computeChecksum(buffer.array()));
+        while (buffer.hasRemaining()) {
+            channel.write(buffer, slot * RECORD_SIZE_BYTES + buffer.position());
+        }
+    }
+
+    /** Makes all records and the file's length durable. */
+    void sync() throws IOException {
+        channel.force(true);
+    }
+
+    long getSlotCount() throws IOException {
+        return channel.size() / RECORD_SIZE_BYTES;
+    }
+
+    void truncate(long slotCount) throws IOException {
+        channel.truncate(slotCount * RECORD_SIZE_BYTES);
+    }
+
+    /** The space that the file system has left for this user. */
+    long getUsableBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException e) {
+            return false;
+        }
+    }
+
+    private static int computeChecksum(byte[] record) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(record, STAMP_OFFSET, RECORD_SIZE_BYTES - STAMP_OFFSET);
+        return (int) checksum.getValue();
+    }
+}

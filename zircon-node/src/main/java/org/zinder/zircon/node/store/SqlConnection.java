@@ -1,0 +1,130 @@
+package org.zinder.zircon.node.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
+import org.sqlite.SQLiteJDBCLoader;
+
+/** One SQLite connection with cached statements and the store's durability settings. For one thread at a time. */
+final class SqlConnection implements AutoCloseable {
+    private static final int PAGE_CACHE_KIBIBYTES = 256;
+    private static final int BUSY_TIMEOUT_MILLIS = 5_000;
+
+    /** Every statement is fixed and valid, so each of these codes means that the file's contents are wrong. */
+    private static final Set<Integer> CORRUPTION_CODES = Set.of(
+            SQLiteErrorCode.SQLITE_CORRUPT.code,
+            SQLiteErrorCode.SQLITE_NOTADB.code,
+            SQLiteErrorCode.SQLITE_CONSTRAINT.code,
+            SQLiteErrorCode.SQLITE_MISMATCH.code,
+            SQLiteErrorCode.SQLITE_ERROR.code);
+
+    private final Connection connection;
+    private final Map<String, PreparedStatement> statements = new HashMap<>();
+
+    interface ResultReader<T> {
+        T read(ResultSet rows) throws SQLException;
+    }
+
+    SqlConnection(Path file) throws SQLException {
+        SQLiteConfig config = new SQLiteConfig();
+        // In WAL mode only FULL syncs at each commit, and on macOS only fullfsync flushes the drive's cache.
+        config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+        config.enableFullSync(true);
+        config.setCacheSize(-PAGE_CACHE_KIBIBYTES);
+        config.setTempStore(SQLiteConfig.TempStore.MEMORY);
+        config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+        config.setGetGeneratedKeys(false);
+        // The driver reads a question mark in a plain path as the start of its options. A URI escapes it.
+        connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+    }
+
+    /** Fails at start-up, since unlike a disk fault a library that cannot load is permanent. */
+    static void loadNativeLibrary() throws IOException {
+        try {
+            SQLiteJDBCLoader.initialize();
+        } catch (Exception e) {
+            throw new IOException(
+                    "cannot load SQLite's native library; java.io.tmpdir must be writable, have free space and allow execution",
+                    e);
+        }
+    }
+
+    static boolean isCorruption(Exception failure) {
+        return failure instanceof SQLiteException sqlite && CORRUPTION_CODES.contains(sqlite.getErrorCode());
+    }
+
+    static SQLException createCorruptionError(String message) {
+        return new SQLiteException(message, SQLiteErrorCode.SQLITE_CORRUPT);
+    }
+
+    /** Runs a statement that is too rare to cache, and ignores its result. */
+    void executeOnce(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** Returns the number of changed rows. */
+    int update(String sql, Object... parameters) throws SQLException {
+        try {
+            return prepare(sql, parameters).executeUpdate();
+        } catch (SQLException e) {
+            throw evictStatement(sql, e);
+        }
+    }
+
+    <T> T query(String sql, ResultReader<T> reader, Object... parameters) throws SQLException {
+        try (ResultSet rows = prepare(sql, parameters).executeQuery()) {
+            return reader.read(rows);
+        } catch (SQLException e) {
+            throw evictStatement(sql, e);
+        }
+    }
+
+    /** The first column of the first row, if there is a row. */
+    OptionalLong queryLong(String sql, Object... parameters) throws SQLException {
+        return query(sql, rows -> rows.next() ? OptionalLong.of(rows.getLong(1)) : OptionalLong.empty(), parameters);
+    }
+
+    /** Rolls back an open transaction. */
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+
+    private PreparedStatement prepare(String sql, Object[] parameters) throws SQLException {
+        PreparedStatement statement = statements.get(sql);
+        if (statement == null) {
+            statement = connection.prepareStatement(sql);
+            statements.put(sql, statement);
+        }
+        for (int index = 0; index < parameters.length; index++) {
+            statement.setObject(index + 1, parameters[index]);
+        }
+        return statement;
+    }
+
+    /** The driver finalizes a statement after most errors, so it cannot be used again. */
+    private SQLException evictStatement(String sql, SQLException failure) {
+        PreparedStatement statement = statements.remove(sql);
+        try {
+            if (statement != null) {
+                statement.close();
+            }
+        } catch (SQLException e) {
+            failure.addSuppressed(e);
+        }
+        return failure;
+    }
+}

@@ -1,0 +1,216 @@
+package org.zinder.zircon.node.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.ChunkStore;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.StampedChunk;
+
+/**
+ * The chunk store of a real node. Lookups, scans and commits have separate queues on a shared pool, so a store uses at
+ * most three of its threads and owns none. While the index is being rebuilt, the store serves the chunks that it has
+ * found, refuses changes, and counts every other answer as a fault.
+ */
+public final class SqliteChunkStore implements ChunkStore, Closeable {
+    /** How often a poll of the capacity measures the free space and retries a failed recovery. */
+    private static final long MAINTENANCE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A rebuild of up to 128 MiB finishes inside {@link #open}. A longer one continues in the background. */
+    private static final int MAX_STEPS_AT_OPEN = 64;
+
+    private final SlotFile slots;
+    private final Executor nodeThread;
+    private final IndexReader lookups;
+    private final IndexReader scans;
+    private final Database database;
+    private final GroupCommitter committer;
+    private volatile long lastMaintenanceNanos = System.nanoTime();
+
+    SqliteChunkStore(Path directory, SlotFile slots, long quotaBytes, Executor ioExecutor, Executor nodeThread) {
+        this.slots = slots;
+        this.nodeThread = nodeThread;
+        this.lookups = new IndexReader(ioExecutor, this::reportFailure);
+        this.scans = new IndexReader(ioExecutor, this::reportFailure);
+        this.database = new Database(directory, slots, quotaBytes, List.of(lookups, scans));
+        this.committer = new GroupCommitter(database, ioExecutor);
+        for (int step = 0; database.runMaintenance(); step++) {
+            if (step == MAX_STEPS_AT_OPEN) {
+                committer.scheduleStep();
+                break;
+            }
+        }
+    }
+
+    /**
+     * Opens or creates a store. A corrupt index or a full disk does not make this fail.
+     *
+     * @param quotaBytes the limit of the total size of the files in {@code directory}
+     * @param ioExecutor runs blocking disk operations; reads pass commits only if it has several threads
+     * @param nodeThread runs the callbacks
+     */
+    public static SqliteChunkStore open(Path directory, long quotaBytes, Executor ioExecutor, Executor nodeThread)
+            throws IOException {
+        SqlConnection.loadNativeLibrary();
+        StoreLayout.prepareDirectory(directory);
+        return new SqliteChunkStore(directory, new SlotFile(directory), quotaBytes, ioExecutor, nodeThread);
+    }
+
+    @Override
+    public void read(ChunkKey key, Consumer<@Nullable StampedChunk> callback) {
+        Runnable onFailure = () -> deliverFault(() -> callback.accept(null));
+        lookups.submit(
+                index -> {
+                    OptionalLong slot = findSlot(index, key);
+                    StampedChunk stored = slot.isPresent() ? slots.readVerified(slot.getAsLong(), key) : null;
+                    if (stored == null && slot.isPresent()) {
+                        verifyInWriter(key, callback, onFailure);
+                    } else {
+                        deliver(() -> callback.accept(stored));
+                    }
+                },
+                onFailure);
+    }
+
+    @Override
+    public void contains(ChunkKey key, Consumer<Boolean> callback) {
+        lookups.submit(
+                index -> {
+                    boolean isStored = findSlot(index, key).isPresent();
+                    deliver(() -> callback.accept(isStored));
+                },
+                () -> deliverFault(() -> callback.accept(false)));
+    }
+
+    @Override
+    public void write(StampedChunk stampedChunk, Consumer<Boolean> callback) {
+        int stampBytes = stampedChunk.stamp().getSizeBytes();
+        if (stampBytes != StampedChunk.STAMP_SIZE_BYTES) {
+            throw new IllegalArgumentException(
+                    "a stamp has " + StampedChunk.STAMP_SIZE_BYTES + " bytes, got " + stampBytes);
+        }
+        committer.submit(
+                transaction -> {
+                    boolean fits = transaction.putChunk(stampedChunk, database.getSlotLimit());
+                    return () -> deliver(() -> callback.accept(fits));
+                },
+                () -> deliver(() -> callback.accept(false)));
+    }
+
+    @Override
+    public void delete(ChunkKey key, Runnable callback) {
+        committer.submit(
+                transaction -> {
+                    transaction.deleteChunk(key);
+                    return () -> deliver(callback);
+                },
+                () -> deliver(callback));
+    }
+
+    @Override
+    public void listKeys(Arc arc, int maxCount, Consumer<List<ChunkKey>> callback) {
+        List<ChunkKey> keys = new ArrayList<>();
+        continueScan(
+                new KeyScan(arc, maxCount, keys::add), () -> callback.accept(keys), () -> callback.accept(List.of()));
+    }
+
+    @Override
+    public void summarize(Arc arc, int partCount, Consumer<List<KeySummary>> callback) {
+        KeySummary.Accumulator accumulator = new KeySummary.Accumulator(arc, partCount);
+        continueScan(
+                new KeyScan(arc, Long.MAX_VALUE, accumulator::addKey),
+                () -> callback.accept(accumulator.getSummaries()),
+                () -> callback.accept(Collections.nCopies(partCount, KeySummary.EMPTY)));
+    }
+
+    @Override
+    public long getChunkCount() {
+        return database.getChunkCount();
+    }
+
+    @Override
+    public long getUsedBytes() {
+        return getChunkCount() * Chunk.SIZE_BYTES;
+    }
+
+    @Override
+    public long getCapacityBytes() {
+        // A node that believes it is full stops writing, so only this poll can discover that space has returned.
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastMaintenanceNanos > MAINTENANCE_INTERVAL_NANOS) {
+            lastMaintenanceNanos = nowNanos;
+            committer.scheduleStep();
+        }
+        return database.getSlotLimit() * Chunk.SIZE_BYTES;
+    }
+
+    @Override
+    public long getFaultCount() {
+        return database.getFaultCount();
+    }
+
+    /** Waits for the running commit. Queued and later operations fail. */
+    @Override
+    public void close() throws IOException {
+        database.close();
+    }
+
+    private OptionalLong findSlot(ChunkIndex index, ChunkKey key) throws SQLException {
+        boolean isComplete = database.isComplete();
+        OptionalLong slot = index.findSlot(key);
+        if (slot.isEmpty() && !isComplete) {
+            database.recordFault();
+        }
+        return slot;
+    }
+
+    /** A concurrent write can have moved or repaired the chunk, so only the writer may conclude that it is damaged. */
+    private void verifyInWriter(ChunkKey key, Consumer<@Nullable StampedChunk> callback, Runnable onFailure) {
+        committer.submit(
+                transaction -> {
+                    StampedChunk stored = transaction.verifyChunk(key);
+                    return () -> deliver(() -> callback.accept(stored));
+                },
+                onFailure);
+    }
+
+    private void continueScan(KeyScan scan, Runnable onSuccess, Runnable onFailure) {
+        scans.submit(
+                index -> {
+                    if (!database.isComplete()) {
+                        deliverFault(onFailure);
+                    } else if (scan.visitPage(index)) {
+                        deliver(onSuccess);
+                    } else {
+                        continueScan(scan, onSuccess, onFailure);
+                    }
+                },
+                () -> deliverFault(onFailure));
+    }
+
+    private void reportFailure(Exception failure) {
+        database.reportFailure(failure);
+        committer.scheduleStep();
+    }
+
+    private void deliverFault(Runnable callback) {
+        database.recordFault();
+        deliver(callback);
+    }
+
+    private void deliver(Runnable callback) {
+        SerialExecutor.executeUnlessShutDown(nodeThread, callback);
+    }
+}

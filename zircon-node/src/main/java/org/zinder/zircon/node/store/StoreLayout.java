@@ -1,0 +1,50 @@
+package org.zinder.zircon.node.store;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/** The files of a store and their share of the quota. The format is in docs/formats/chunk-store.md. */
+final class StoreLayout {
+    // The format version is in the names, where damage to a file's contents cannot imitate a later version.
+    static final String SLOT_FILE_NAME = "chunks-v1.dat";
+    static final String INDEX_FILE_NAME = "index-v1.sqlite";
+    static final String WAL_FILE_NAME = INDEX_FILE_NAME + "-wal";
+
+    /** A record and its index entries, with B-tree pages half full. */
+    static final long SLOT_COST_BYTES = SlotFile.RECORD_SIZE_BYTES + 188;
+
+    /** No transaction starts while the write-ahead log is larger than this. */
+    static final long MAX_WAL_BYTES = 3 << 19;
+
+    /** The write-ahead log at its limit, one more transaction, the shared memory file and the empty index. */
+    static final long FIXED_COST_BYTES = 4 << 20;
+
+    private StoreLayout() {}
+
+    static void prepareDirectory(Path directory) throws IOException {
+        PrivateFiles.createDirectories(directory);
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "chunks-v*.dat")) {
+            for (Path file : files) {
+                if (!file.endsWith(SLOT_FILE_NAME)) {
+                    throw new IOException(file + " is a chunk store of another format version; upgrade Zircon Vault");
+                }
+            }
+        }
+    }
+
+    static long getSlotLimit(long quotaBytes) {
+        return Math.max(0, quotaBytes - FIXED_COST_BYTES) / SLOT_COST_BYTES;
+    }
+
+    static void deleteIndex(Path directory) throws IOException {
+        // The log goes first, so that a crash cannot leave it to be applied to a new index.
+        for (String name : List.of(WAL_FILE_NAME, INDEX_FILE_NAME + "-shm", INDEX_FILE_NAME)) {
+            Files.deleteIfExists(directory.resolve(name));
+        }
+        PrivateFiles.syncDirectory(directory);
+    }
+}
