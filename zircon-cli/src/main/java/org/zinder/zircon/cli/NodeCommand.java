@@ -56,9 +56,14 @@ final class NodeCommand implements Callable<Integer> {
         options.put(ConfigKey.STORAGE, text);
     }
 
-    @Option(names = "--upload-limit", paramLabel = "RATE", description = "Upload rate limit. Default: 2MB/s.")
+    @Option(names = "--upload-limit", paramLabel = "RATE", description = "Upload rate limit, or auto. Default: 2MB/s.")
     void setUploadLimit(String text) {
         options.put(ConfigKey.UPLOAD_LIMIT, text);
+    }
+
+    @Option(names = "--path-cache", paramLabel = "SIZE", description = "Memory for routed chunks. Default: 8MiB.")
+    void setPathCache(String text) {
+        options.put(ConfigKey.PATH_CACHE, text);
     }
 
     @Override

@@ -33,7 +33,8 @@ public final class ConfigLoader {
                 parseValue(settings, ConfigKey.LISTEN, Addresses::parse),
                 parseValue(settings, ConfigKey.API, text -> NodeConfig.requireLoopback(Addresses.parse(text))),
                 parseValue(settings, ConfigKey.STORAGE, ConfigLoader::parseStorage),
-                parseValue(settings, ConfigKey.UPLOAD_LIMIT, ConfigLoader::parseUploadLimit));
+                parseValue(settings, ConfigKey.UPLOAD_LIMIT, ConfigLoader::parseUploadLimit),
+parseValue(settings, ConfigKey.PATH_CACHE, ConfigLoader::parsePathCache));
     }
 
     /** Records the options in a new {@code config.toml}, so that a later start without them keeps the same limits. */
@@ -57,11 +58,24 @@ public final class ConfigLoader {
         return bytes;
     }
 
+    private static int parsePathCache(String text) {
+        long bytes = Units.parseBytes(text);
+        long maxBytes = Math.min(Runtime.getRuntime().maxMemory() / 2, Integer.MAX_VALUE);
+        if (bytes > maxBytes) {
+            throw new ConfigException("'" + text + "' exceeds " + Units.formatBytes(maxBytes)
+                    + "; lower it, or raise the heap limit with ZIRCON_JAVA_OPTS=-Xmx...");
+        }
+        return (int) bytes;
+    }
+
     private static int parseUploadLimit(String text) {
+        if (text.strip().equalsIgnoreCase("auto")) {
+ return NodeConfig.NO_UPLOAD_LIMIT;
+}
         long bytesPerSecond = Units.parseRate(text);
         if (bytesPerSecond < MIN_UPLOAD_BYTES_PER_SECOND) {
             throw new ConfigException("'" + text + "' is below the minimum of "
-                    + Units.formatBytes(MIN_UPLOAD_BYTES_PER_SECOND) + "/s; write a rate with its unit, such as 2MB/s");
+                    + Units.formatBytes(MIN_UPLOAD_BYTES_PER_SECOND) + "/s; write a rate with its unit, such as 2MB/s, or auto");
         }
         // One event loop cannot reach 2 GB/s, so clamping changes no behavior.
         return Math.clamp(bytesPerSecond, 0, Integer.MAX_VALUE);

@@ -19,7 +19,10 @@ public record NodeConfig(
         InetSocketAddress listenAddress,
         InetSocketAddress apiAddress,
         long storageBytes,
-        int uploadBytesPerSecond) {
+        int uploadBytesPerSecond, int pathCacheBytes) {
+
+    /** The {@code uploadBytesPerSecond} with which the node uses nearly all of its measured uplink. */
+    public static final int NO_UPLOAD_LIMIT = 0;
 
     public static final long DEFAULT_STORAGE_BYTES = Units.parseBytes(ConfigKey.STORAGE.getDefaultValue());
     public static final int DEFAULT_UPLOAD_BYTES_PER_SECOND =
@@ -27,6 +30,11 @@ public record NodeConfig(
 
     public NodeConfig {
         requireLoopback(apiAddress);
+    }
+
+    /** Settings with the default path cache. */
+    public NodeConfig(Path dataDirectory, @Nullable Path inviteFile, InetSocketAddress listenAddress, InetSocketAddress apiAddress, long storageBytes, int uploadBytesPerSecond) {
+        this(dataDirectory, inviteFile, listenAddress, apiAddress, storageBytes, uploadBytesPerSecond, Math.toIntExact(Units.parseBytes(ConfigKey.PATH_CACHE.getDefaultValue())));
     }
 
     static InetSocketAddress requireLoopback(InetSocketAddress apiAddress) {
@@ -45,6 +53,6 @@ public record NodeConfig(
                 new InetSocketAddress(0),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 DEFAULT_STORAGE_BYTES,
-                DEFAULT_UPLOAD_BYTES_PER_SECOND);
+                NO_UPLOAD_LIMIT);
     }
 }

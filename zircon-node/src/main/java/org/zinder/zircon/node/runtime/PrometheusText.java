@@ -14,12 +14,12 @@ final class PrometheusText {
         output.addStorage(report);
         output.addProblems(report);
         output.addCounter(
-                "sent_bytes", "UDP payload bytes sent.", report.bandwidth().sentBytes());
+                "sent_bytes", "Bytes sent, with IP and UDP headers.", report.bandwidth().sentBytes());
         output.addCounter(
                 "received_bytes",
-                "UDP payload bytes received.",
+                "Bytes received, with IP and UDP headers.",
                 report.bandwidth().receivedBytes());
-        new TreeMap<>(report.counters())
+        report.counters()
                 .forEach((name, value) -> output.addCounter(name, "Count of " + name.replace('_', ' ') + ".", value));
         return output.text.toString();
     }
@@ -39,7 +39,7 @@ final class PrometheusText {
         addGauge("network_intact", "0 if the node seems cut off from most of the network.", report.networkIntact());
         addGauge(
                 "upload_limit_bytes_per_second",
-                "Configured upload limit.",
+                "Configured or measured upload limit.",
                 report.bandwidth().uploadLimitBytesPerSecond());
     }
 

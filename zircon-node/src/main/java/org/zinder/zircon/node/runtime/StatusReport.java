@@ -3,6 +3,8 @@ package org.zinder.zircon.node.runtime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.time.Duration;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.storage.StorageStatus;
 
@@ -29,6 +31,24 @@ public record StatusReport(
         Bandwidth bandwidth,
         Map<String, Long> counters) {
 
+    static StatusReport create(NodeStatus status, Duration uptime, Bandwidth bandwidth, long failedTaskCount) {
+        Map<String, Long> counters = new TreeMap<>(status.counters());
+        counters.put("task_failures", failedTaskCount);
+        return new StatusReport(
+                status.ready(),
+                formatConstant(status.role()),
+                formatConstant(status.reachability()),
+                uptime.toSeconds(),
+                Diagnosis.findProblems(status, uptime),
+                status.links(),
+                status.tunnelCount(),
+                status.networkSize(),
+                status.networkIntact(),
+                status.storage(),
+                bandwidth,
+                counters);
+    }
+
     static String formatConstant(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
     }
@@ -42,7 +62,7 @@ public record StatusReport(
      */
     public record Problem(String code, String severity, String message) {}
 
-    /** UDP payload bytes. The totals are since the start, and the rates cover the last few seconds. */
+    /** Includes IP and UDP headers. The totals are since the start, and the rates cover the last second. */
     public record Bandwidth(
             long sentBytes,
             long receivedBytes,

@@ -1,42 +1,145 @@
 package org.zinder.zircon.node.runtime;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.zinder.zircon.core.ProtocolNode;
+import org.zinder.zircon.core.host.ChunkStore;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.crypto.NodeCryptography;
+import org.zinder.zircon.node.http.ApiServer;
+import org.zinder.zircon.node.identity.Credentials;
+import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.store.SqliteChunkStore;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
+import org.zinder.zircon.node.transport.QuicTransport;
+import org.zinder.zircon.node.transport.TransportOptions;
+import org.zinder.zircon.node.transport.TransportStatistics;
 
-/** A running node. All methods are thread-safe; none may be called on a node's event loop. */
-@SuppressWarnings("DoNotCallSuggester")
+/** A running node. All methods are thread-safe; {@code start} and {@code close} must not run on an event loop. */
 public final class ZirconNode implements AutoCloseable {
-    private ZirconNode() {}
+    private final ResourceStack resources;
+    private final NodeLoop loop;
+    private final QuicTransport transport;
+    private final ProtocolNode protocol;
+    private final LocalChunkNetwork chunkNetwork;
+    private final ApiEndpoint apiEndpoint;
+
+    /** The order of {@code resources.push} is the reverse of the shutdown sequence. */
+    private ZirconNode(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources) throws IOException {
+        this.resources = resources;
+        LockedDataDirectory directory = resources.push(LockedDataDirectory.open(config.dataDirectory(), config.inviteFile()));
+        DataDirectory layout = directory.getLayout();
+        Invite invite = directory.getInvite();
+        Role role = invite.getMember().role();
+        loop = new NodeLoop(threads.selectEventLoop());
+
+        FileStateStore stateStore = resources.push(new FileStateStore(layout.getStateFile(), threads.getDiskExecutor()));
+        ChunkStore chunkStore = role == Role.READER
+                ? new EmptyChunkStore(loop)
+                : resources.push(SqliteChunkStore.open(layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
+        transport = resources.push(bindTransport(config, invite.getCredentials(), hooks, loop));
+        Host host = new Host(loop, new BufferedSecureRandom(), transport, new NodeCryptography(invite.getCredentials()), chunkStore, stateStore);
+        // The seeds stay unresolved, so that each dial looks up a seed's current address.
+        NodeSettings settings = new NodeSettings(invite.getMember(), invite.getSeeds(), invite.getReplicaCount(), config.pathCacheBytes());
+        protocol = loop.callAndWait(() -> new ProtocolNode(hooks.hostWrapper().apply(host), settings));
+        chunkNetwork = new LocalChunkNetwork(loop, protocol::openSession, protocol::getSharedSession, role == Role.PUBLISHER);
+
+        ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), directory.getApiToken()));
+        resources.push(this::stopProtocol);
+        loop.runAndWait(protocol::start);
+        apiEndpoint = directory.publishEndpoint(apiServer.getAddress());
+    }
 
     /** Starts a node on its own threads. */
     public static ZirconNode start(NodeConfig config) throws IOException {
-        throw new UnsupportedOperationException();
+        ResourceStack resources = new ResourceStack();
+        return start(config, resources.push(new NodeThreads(1)), NodeHooks.NONE, resources);
     }
 
-    /** Returns once both sockets are bound. The node joins in the background; see {@link StatusReport#ready}. */
+    /**
+     * Returns once both sockets are bound. The node joins in the background; see {@link StatusReport#ready}.
+     *
+     * @throws IllegalArgumentException if the invite or the data directory is invalid
+     * @throws IOException if the data directory is locked or a port is in use
+     */
     public static ZirconNode start(NodeConfig config, NodeThreads threads, NodeHooks hooks) throws IOException {
-        throw new UnsupportedOperationException();
+        return start(config, threads, hooks, new ResourceStack());
+    }
+
+    private static ZirconNode start(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources) throws IOException {
+        try {
+            return new ZirconNode(config, threads, hooks, resources);
+        } catch (IOException | RuntimeException exception) {
+            resources.close();
+            throw exception;
+        }
     }
 
     public ChunkNetwork getChunkNetwork() {
-        throw new UnsupportedOperationException();
+        return chunkNetwork;
     }
 
     public StatusReport getStatus() {
-        throw new UnsupportedOperationException();
+        return loop.callAndWait(() -> {
+            TransportStatistics traffic = transport.getStatistics();
+            StatusReport.Bandwidth bandwidth = new StatusReport.Bandwidth(
+                    traffic.sentBytes(),
+                    traffic.receivedBytes(),
+                    traffic.sentBytesPerSecond(),
+                    traffic.receivedBytesPerSecond(),
+                    transport.getUplinkBytesPerSecond());
+            return StatusReport.create(protocol.getStatus(), Duration.ofNanos(loop.getNanoTime()), bandwidth, loop.getFailedTaskCount());
+        });
     }
 
     public InetSocketAddress getListenAddress() {
-        throw new UnsupportedOperationException();
+        return transport.getLocalAddress();
     }
 
     public ApiEndpoint getApiEndpoint() {
-        throw new UnsupportedOperationException();
+        return apiEndpoint;
     }
 
+    /** Closes the links, saves the state, closes the store and unlocks the data directory. Idempotent. */
     @Override
-    public void close() {}
+    public void close() {
+        resources.close();
+    }
+
+    private void stopProtocol() {
+        loop.runAndWait(() -> {
+            loop.stop();
+            chunkNetwork.stop();
+            protocol.stop();
+        });
+    }
+
+    private static QuicTransport bindTransport(NodeConfig config, Credentials credentials, NodeHooks hooks, NodeLoop loop) throws IOException {
+        TransportOptions options = TransportOptions.DEFAULTS.withDatagramHandlers(hooks.datagramHandlers());
+        if (config.uploadBytesPerSecond() != NodeConfig.NO_UPLOAD_LIMIT) {
+            options = options.withUploadLimit(config.uploadBytesPerSecond());
+        }
+        try {
+            return QuicTransport.bind(loop.getEventLoop(), config.listenAddress(), credentials, options);
+        } catch (BindException exception) {
+            throw new IOException(exception.getMessage() + "; choose another address with --listen", exception);
+        }
+    }
+
+    private ApiServer startApiServer(InetSocketAddress address, String token) throws IOException {
+        try {
+            return ApiServer.start(address, token, chunkNetwork, this::getStatus, () -> PrometheusText.render(getStatus()));
+        } catch (IOException exception) {
+            throw new IOException(exception.getMessage() + "; choose another address with --api", exception);
+        }
+    }
 }

@@ -1,0 +1,155 @@
+package org.zinder.zircon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.runtime.NodeJvm;
+
+/** {@code network}, {@code node} and {@code status} as a user runs them. */
+@Timeout(300)
+class NodeCommandsTest {
+    private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+
+    @TempDir
+    Path directory;
+
+    private DatagramSocket silentSeed;
+    private Path authority;
+    private Path dataDirectory;
+    private Path invite;
+
+    @BeforeEach
+    void createNetwork() throws IOException {
+        silentSeed = new DatagramSocket(0, LOOPBACK);
+        authority = directory.resolve("authority");
+        dataDirectory = directory.resolve("data");
+        assertThat(runCommand("network", "init", authority, "--seed", getSeedAddress()).exitCode()).isZero();
+        invite = Path.of(runCommand("network", "invite", authority, "--role", "volunteer").stdout().strip());
+    }
+
+    @AfterEach
+    void closeSeed() {
+        silentSeed.close();
+    }
+
+    @Test
+    void invitePrintsOnePathPerInvite() {
+        Result result = runCommand("network", "invite", authority, "--role", "Publisher", "--count", "3");
+
+        assertThat(result.stdout().lines().map(Path::of)).hasSize(3).doesNotHaveDuplicates().allMatch(Files::isRegularFile);
+    }
+
+    @Test
+    void initNeverOverwritesANetwork() throws IOException {
+        String key = Files.readString(authority.resolve("authority.key"));
+
+        runCommand("network", "init", authority, "--seed", getSeedAddress()).assertFailure(2, "already");
+        assertThat(authority.resolve("authority.key")).hasContent(key);
+    }
+
+    @Test
+    void badUsageExitsWithTwo() {
+        runCommand("nodee").assertFailure(2, "did you mean 'node'");
+        runCommand("network").assertFailure(2, "subcommand");
+        runCommand("network", "init", directory, "--seed", "no-port").assertFailure(2, "HOST:PORT");
+        runCommand("network", "invite", authority, "--role", "admin").assertFailure(2, "--role");
+        runNode("--invite", invite, "--storage", "much").assertFailure(2, "--storage");
+        runNode("--invite", invite, "--api", "0.0.0.0:0").assertFailure(2, "loopback");
+    }
+
+    @Test
+    void badInviteExitsWithTwo() throws IOException {
+        runNode().assertFailure(2, "--invite");
+        runNode("--invite", directory.resolve("absent")).assertFailure(2, "absent");
+        String text = Files.readString(invite);
+        Files.writeString(invite, text.substring(0, text.length() / 2));
+        runNode("--invite", invite).assertFailure(2, invite.toString());
+    }
+
+    @Test
+    void portInUseExitsWithOneAndReleasesTheDirectory() throws IOException {
+        runCommand("node", "--data-dir", dataDirectory, "--invite", invite, "--listen", getSeedAddress()).assertFailure(1, getSeedAddress());
+        try (ServerSocket occupied = new ServerSocket(0, 1, LOOPBACK)) {
+            String address = "127.0.0.1:" + occupied.getLocalPort();
+            runNode("--invite", invite, "--api", address).assertFailure(1, address);
+        }
+    }
+
+    @Test
+    void nodeProcessLocksItsDirectoryServesStatusAndStopsOnSigterm() throws Exception {
+        Path logFile = directory.resolve("node.log");
+        Process node = NodeJvm.createProcessBuilder(List.of(), ZirconCommand.class.getName(), createNodeArguments("--invite", invite, "--storage", "50MB"))
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+        try {
+            while (node.isAlive() && !Files.readString(logFile).contains("Started")) {
+                Thread.sleep(50);
+            }
+            runNode().assertFailure(1, "locked");
+            assertThat(runCommand("status", "--data-dir", dataDirectory).stdout()).contains("not ready, volunteer", "of 50.0 MB");
+            assertThat(runCommand("status", "--json", "--data-dir", dataDirectory).stdout()).contains("\"ready\":false");
+            node.destroy();
+            node.waitFor();
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+        assertThat(logFile).content().contains("Stopped").doesNotContain("Exception");
+        runCommand("status", "--data-dir", dataDirectory).assertFailure(1, "no node is running");
+    }
+
+    @Test
+    void completionScriptCoversSubcommandOptions() {
+        assertThat(runCommand("completion").stdout()).contains("--upload-limit", "--replicas");
+    }
+
+    private String getSeedAddress() {
+        return "127.0.0.1:" + silentSeed.getLocalPort();
+    }
+
+    private Result runNode(Object... options) {
+        return runCommand(createNodeArguments(options).toArray());
+    }
+
+    private List<String> createNodeArguments(Object... options) {
+        List<String> arguments = new ArrayList<>(List.of("node", "--data-dir", dataDirectory.toString(), "--listen", "127.0.0.1:0"));
+        Arrays.stream(options).map(String::valueOf).forEach(arguments::add);
+        return arguments;
+    }
+
+    private static Result runCommand(Object... values) {
+        String[] arguments = Arrays.stream(values).map(String::valueOf).toArray(String[]::new);
+        StringWriter stdout = new StringWriter();
+        StringWriter stderr = new StringWriter();
+        int exitCode = ZirconCommand.createCommandLine(arguments)
+                .setOut(new PrintWriter(stdout))
+                .setErr(new PrintWriter(stderr))
+                .execute(arguments);
+        return new Result(exitCode, stdout.toString(), stderr.toString());
+    }
+
+    private record Result(int exitCode, String stdout, String stderr) {
+        void assertFailure(int expectedExitCode, String expectedText) {
+            assertThat(stderr).hasLineCount(1).startsWith("zircon: ").contains(expectedText).doesNotContain("Exception");
+            assertThat(exitCode).isEqualTo(expectedExitCode);
+            assertThat(stdout).isEmpty();
+        }
+    }
+}

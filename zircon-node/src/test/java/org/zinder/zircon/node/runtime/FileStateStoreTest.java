@@ -1,0 +1,58 @@
+package org.zinder.zircon.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.node.config.ConfigException;
+
+class FileStateStoreTest {
+    private static final Contact GUARD = new Contact(new NodeId(-5, 7), Color.BLUE, new InetSocketAddress("127.0.0.1", 9), 2_000_000, false);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void opensVersionOneFixture() throws IOException {
+        FileStateStore store = new FileStateStore(Path.of("src/test/resources/data-directory-v1/state.json"), Runnable::run);
+
+        assertThat(store.load()).isEqualTo(new SavedState(Color.BLUE, List.of(GUARD), List.of(), 40_000));
+    }
+
+    @Test
+    void savesCollapseAndCloseWritesTheLatest() throws IOException {
+        Path file = directory.resolve("state.json");
+        Contact ipv6Peer = new Contact(new NodeId(1, 2), Color.RED, new InetSocketAddress("::1", 9), 5, true);
+        SavedState latest = new SavedState(Color.BLUE, List.of(GUARD), List.of(ipv6Peer), 17);
+        List<Runnable> queuedWrites = new ArrayList<>();
+        try (FileStateStore store = new FileStateStore(file, queuedWrites::add)) {
+            assertThat(store.load()).isNull();
+            store.save(new SavedState(Color.BLUE, List.of(), List.of(), 16));
+            store.save(latest);
+        }
+
+        assertThat(queuedWrites).hasSize(1);
+        assertThat(new FileStateStore(file, Runnable::run).load()).isEqualTo(latest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "null", "{}", "{\"color\":", "{\"color\":9,\"networkSizePeak\":0,\"guards\":[],\"knownPeers\":[]}"})
+    void refusesDamagedFileAndNamesTheFix(String text) throws IOException {
+        Path file = Files.writeString(directory.resolve("state.json"), text);
+
+        assertThatThrownBy(() -> new FileStateStore(file, Runnable::run)).isInstanceOf(ConfigException.class).hasMessageContaining("delete it");
+    }
+}

@@ -1,0 +1,117 @@
+package org.zinder.zircon.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.config.ConfigKey;
+import org.zinder.zircon.node.config.ConfigLoader;
+import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.identity.Invite;
+
+/** One node whose only seed never answers. */
+@Timeout(300)
+class ZirconNodeTest {
+    private static final Path FIXTURE = Path.of("src/test/resources/data-directory-v1");
+
+    @TempDir
+    Path directory;
+
+    private DatagramSocket silentSeed;
+    private List<InetSocketAddress> seeds;
+    private Path dataDirectory;
+
+    @BeforeEach
+    void openSeed() throws IOException {
+        silentSeed = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0));
+        seeds = List.of(new InetSocketAddress("127.0.0.1", silentSeed.getLocalPort()));
+        dataDirectory = directory.resolve("data");
+    }
+
+    @AfterEach
+    void closeSeed() {
+        silentSeed.close();
+    }
+
+    @Test
+    void nodeWithoutPeersAnswersRetryLater() throws IOException {
+        try (ZirconNode node = startNode(Role.VOLUNTEER)) {
+            FetchResult result = node.getChunkNetwork().getSharedSession().fetch(new ChunkKey(1, 2, 3, 4), Urgency.INTERACTIVE).join();
+
+            assertThat(result).isEqualTo(FetchResult.RETRY_LATER);
+            assertThat(node.getStatus().ready()).isFalse();
+        }
+    }
+
+    @Test
+    void readerCreatesNoChunkStore() throws IOException {
+        try (ZirconNode node = startNode(Role.READER)) {
+            assertThat(node.getStatus().role()).isEqualTo("reader");
+            assertThat(new DataDirectory(dataDirectory).getChunkStorePath()).doesNotExist();
+        }
+    }
+
+    @Test
+    void everyFileIsPrivateToItsOwner() throws IOException {
+        try (var _ = startNode(Role.PUBLISHER);
+                Stream<Path> paths = Files.walk(dataDirectory)) {
+            assertThat(paths.toList())
+                    .hasSizeGreaterThan(5)
+                    .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                            .as(path.toString())
+                            .endsWith("------"));
+        }
+    }
+
+    @Test
+    void metricsAreWellFormedAndUnique() throws IOException {
+        try (ZirconNode node = startNode(Role.VOLUNTEER)) {
+            List<String> samples = PrometheusText.render(node.getStatus()).lines().filter(line -> !line.startsWith("#")).toList();
+
+            assertThat(samples)
+                    .contains("zircon_ready 0", "zircon_task_failures_total 0")
+                    .allMatch(line -> line.matches("zircon_[a-z0-9_]+(\\{code=\"[a-z_]+\"})? \\d+"));
+            assertThat(samples.stream().map(line -> line.substring(0, line.indexOf(' ')))).doesNotHaveDuplicates();
+        }
+    }
+
+    /** {@code FileStateStoreTest} opens the fixture's {@code state.json}, whose guard this test must not dial. */
+    @Test
+    void startsFromVersionOneFixture() throws IOException {
+        Files.createDirectory(dataDirectory);
+        for (String name : List.of("format-version", "invite", "config.toml", "api-token")) {
+            Files.copy(FIXTURE.resolve(name), dataDirectory.resolve(name));
+        }
+        try (ZirconNode node = startNode(Invite.read(FIXTURE.resolve("invite")).withSeeds(seeds))) {
+            assertThat(node.getApiEndpoint().token()).isEqualTo("0".repeat(63) + "1");
+            assertThat(node.getStatus().bandwidth().uploadLimitBytesPerSecond()).isEqualTo(1_000_000);
+        }
+    }
+
+    private ZirconNode startNode(Role role) throws IOException {
+        return startNode(Authority.createInMemory(seeds, 12).mintInvite(role));
+    }
+
+    private ZirconNode startNode(Invite invite) throws IOException {
+        Path inviteFile = directory.resolve("node.invite");
+        invite.write(inviteFile);
+        return ZirconNode.start(new ConfigLoader(dataDirectory, Map.of(ConfigKey.LISTEN, "127.0.0.1:0")).load(inviteFile));
+    }
+}
