@@ -56,7 +56,10 @@ final class NodeCommand implements Callable<Integer> {
         options.put(ConfigKey.STORAGE, text);
     }
 
-    @Option(names = "--upload-limit", paramLabel = "RATE", description = "Upload rate limit, or auto. Default: 2MB/s.")
+    @Option(
+            names = "--upload-limit",
+            paramLabel = "RATE",
+            description = "Upload limit, such as 2MB/s. Default: auto, the measured capacity.")
     void setUploadLimit(String text) {
         options.put(ConfigKey.UPLOAD_LIMIT, text);
     }

@@ -19,22 +19,34 @@ public record NodeConfig(
         InetSocketAddress listenAddress,
         InetSocketAddress apiAddress,
         long storageBytes,
-        int uploadBytesPerSecond, int pathCacheBytes) {
+        int uploadBytesPerSecond,
+        int pathCacheBytes) {
 
     /** The {@code uploadBytesPerSecond} with which the node uses nearly all of its measured uplink. */
     public static final int NO_UPLOAD_LIMIT = 0;
 
     public static final long DEFAULT_STORAGE_BYTES = Units.parseBytes(ConfigKey.STORAGE.getDefaultValue());
-    public static final int DEFAULT_UPLOAD_BYTES_PER_SECOND =
-            Math.toIntExact(Units.parseRate(ConfigKey.UPLOAD_LIMIT.getDefaultValue()));
 
     public NodeConfig {
         requireLoopback(apiAddress);
     }
 
     /** Settings with the default path cache. */
-    public NodeConfig(Path dataDirectory, @Nullable Path inviteFile, InetSocketAddress listenAddress, InetSocketAddress apiAddress, long storageBytes, int uploadBytesPerSecond) {
-        this(dataDirectory, inviteFile, listenAddress, apiAddress, storageBytes, uploadBytesPerSecond, Math.toIntExact(Units.parseBytes(ConfigKey.PATH_CACHE.getDefaultValue())));
+    public NodeConfig(
+            Path dataDirectory,
+            @Nullable Path inviteFile,
+            InetSocketAddress listenAddress,
+            InetSocketAddress apiAddress,
+            long storageBytes,
+            int uploadBytesPerSecond) {
+        this(
+                dataDirectory,
+                inviteFile,
+                listenAddress,
+                apiAddress,
+                storageBytes,
+                uploadBytesPerSecond,
+                Math.toIntExact(Units.parseBytes(ConfigKey.PATH_CACHE.getDefaultValue())));
     }
 
     static InetSocketAddress requireLoopback(InetSocketAddress apiAddress) {
