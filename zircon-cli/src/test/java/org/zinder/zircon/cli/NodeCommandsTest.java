@@ -13,13 +13,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.runtime.NodeJvm;
 
 /** {@code network}, {@code node} and {@code status} as a user runs them. */
@@ -40,8 +38,12 @@ class NodeCommandsTest {
         silentSeed = new DatagramSocket(0, LOOPBACK);
         authority = directory.resolve("authority");
         dataDirectory = directory.resolve("data");
-        assertThat(runCommand("network", "init", authority, "--seed", getSeedAddress()).exitCode()).isZero();
-        invite = Path.of(runCommand("network", "invite", authority, "--role", "volunteer").stdout().strip());
+        assertThat(runCommand("network", "init", authority, "--seed", getSeedAddress())
+                        .exitCode())
+                .isZero();
+        invite = Path.of(runCommand("network", "invite", authority, "--role", "volunteer")
+                .stdout()
+                .strip());
     }
 
     @AfterEach
@@ -53,7 +55,10 @@ class NodeCommandsTest {
     void invitePrintsOnePathPerInvite() {
         Result result = runCommand("network", "invite", authority, "--role", "Publisher", "--count", "3");
 
-        assertThat(result.stdout().lines().map(Path::of)).hasSize(3).doesNotHaveDuplicates().allMatch(Files::isRegularFile);
+        assertThat(result.stdout().lines().map(Path::of))
+                .hasSize(3)
+                .doesNotHaveDuplicates()
+                .allMatch(Files::isRegularFile);
     }
 
     @Test
@@ -85,7 +90,8 @@ class NodeCommandsTest {
 
     @Test
     void portInUseExitsWithOneAndReleasesTheDirectory() throws IOException {
-        runCommand("node", "--data-dir", dataDirectory, "--invite", invite, "--listen", getSeedAddress()).assertFailure(1, getSeedAddress());
+        runCommand("node", "--data-dir", dataDirectory, "--invite", invite, "--listen", getSeedAddress())
+                .assertFailure(1, getSeedAddress());
         try (ServerSocket occupied = new ServerSocket(0, 1, LOOPBACK)) {
             String address = "127.0.0.1:" + occupied.getLocalPort();
             runNode("--invite", invite, "--api", address).assertFailure(1, address);
@@ -95,7 +101,10 @@ class NodeCommandsTest {
     @Test
     void nodeProcessLocksItsDirectoryServesStatusAndStopsOnSigterm() throws Exception {
         Path logFile = directory.resolve("node.log");
-        Process node = NodeJvm.createProcessBuilder(List.of(), ZirconCommand.class.getName(), createNodeArguments("--invite", invite, "--storage", "50MB"))
+        Process node = NodeJvm.createProcessBuilder(
+                        List.of(),
+                        ZirconCommand.class.getName(),
+                        createNodeArguments("--invite", invite, "--storage", "50MB"))
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
@@ -104,8 +113,11 @@ class NodeCommandsTest {
                 Thread.sleep(50);
             }
             runNode().assertFailure(1, "locked");
-            assertThat(runCommand("status", "--data-dir", dataDirectory).stdout()).contains("not ready, volunteer", "of 50.0 MB");
-            assertThat(runCommand("status", "--json", "--data-dir", dataDirectory).stdout()).contains("\"ready\":false");
+            assertThat(runCommand("status", "--data-dir", dataDirectory).stdout())
+                    .contains("not ready, volunteer", "of 50.0 MB");
+            assertThat(runCommand("status", "--json", "--data-dir", dataDirectory)
+                            .stdout())
+                    .contains("\"ready\":false");
             node.destroy();
             node.waitFor();
         } finally {
@@ -129,7 +141,8 @@ class NodeCommandsTest {
     }
 
     private List<String> createNodeArguments(Object... options) {
-        List<String> arguments = new ArrayList<>(List.of("node", "--data-dir", dataDirectory.toString(), "--listen", "127.0.0.1:0"));
+        List<String> arguments =
+                new ArrayList<>(List.of("node", "--data-dir", dataDirectory.toString(), "--listen", "127.0.0.1:0"));
         Arrays.stream(options).map(String::valueOf).forEach(arguments::add);
         return arguments;
     }
@@ -147,7 +160,11 @@ class NodeCommandsTest {
 
     private record Result(int exitCode, String stdout, String stderr) {
         void assertFailure(int expectedExitCode, String expectedText) {
-            assertThat(stderr).hasLineCount(1).startsWith("zircon: ").contains(expectedText).doesNotContain("Exception");
+            assertThat(stderr)
+                    .hasLineCount(1)
+                    .startsWith("zircon: ")
+                    .contains(expectedText)
+                    .doesNotContain("Exception");
             assertThat(exitCode).isEqualTo(expectedExitCode);
             assertThat(stdout).isEmpty();
         }

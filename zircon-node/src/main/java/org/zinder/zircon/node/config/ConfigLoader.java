@@ -34,7 +34,7 @@ public final class ConfigLoader {
                 parseValue(settings, ConfigKey.API, text -> NodeConfig.requireLoopback(Addresses.parse(text))),
                 parseValue(settings, ConfigKey.STORAGE, ConfigLoader::parseStorage),
                 parseValue(settings, ConfigKey.UPLOAD_LIMIT, ConfigLoader::parseUploadLimit),
-parseValue(settings, ConfigKey.PATH_CACHE, ConfigLoader::parsePathCache));
+                parseValue(settings, ConfigKey.PATH_CACHE, ConfigLoader::parsePathCache));
     }
 
     /** Records the options in a new {@code config.toml}, so that a later start without them keeps the same limits. */
@@ -70,12 +70,13 @@ parseValue(settings, ConfigKey.PATH_CACHE, ConfigLoader::parsePathCache));
 
     private static int parseUploadLimit(String text) {
         if (text.strip().equalsIgnoreCase("auto")) {
- return NodeConfig.NO_UPLOAD_LIMIT;
-}
+            return NodeConfig.NO_UPLOAD_LIMIT;
+        }
         long bytesPerSecond = Units.parseRate(text);
         if (bytesPerSecond < MIN_UPLOAD_BYTES_PER_SECOND) {
-            throw new ConfigException("'" + text + "' is below the minimum of "
-                    + Units.formatBytes(MIN_UPLOAD_BYTES_PER_SECOND) + "/s; write a rate with its unit, such as 2MB/s, or auto");
+            throw new ConfigException(
+                    "'" + text + "' is below the minimum of " + Units.formatBytes(MIN_UPLOAD_BYTES_PER_SECOND)
+                            + "/s; write a rate with its unit, such as 2MB/s, or auto");
         }
         // One event loop cannot reach 2 GB/s, so clamping changes no behavior.
         return Math.clamp(bytesPerSecond, 0, Integer.MAX_VALUE);

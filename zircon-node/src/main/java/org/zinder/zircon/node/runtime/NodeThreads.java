@@ -2,8 +2,6 @@ package org.zinder.zircon.node.runtime;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -24,7 +22,9 @@ public final class NodeThreads implements AutoCloseable {
     /** Each node is assigned to one of {@code eventLoopCount} event loops. */
     public NodeThreads(int eventLoopCount) {
         eventLoops = EventLoops.createGroup(eventLoopCount, new DefaultThreadFactory("zircon-node", true));
-        diskExecutor = Executors.newFixedThreadPool(eventLoopCount * DISK_THREADS_PER_EVENT_LOOP, Thread.ofPlatform().name("zircon-disk-", 0).daemon().factory());
+        diskExecutor = Executors.newFixedThreadPool(
+                eventLoopCount * DISK_THREADS_PER_EVENT_LOOP,
+                Thread.ofPlatform().name("zircon-disk-", 0).daemon().factory());
     }
 
     EventLoop selectEventLoop() {
@@ -38,6 +38,8 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         diskExecutor.close();
-        eventLoops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+        eventLoops
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly();
     }
 }

@@ -1,7 +1,5 @@
 package org.zinder.zircon.node.runtime;
 
-import java.util.TreeMap;
-
 /** Renders a status report in the Prometheus text format. The only label takes the values of {@link Diagnosis}. */
 final class PrometheusText {
     private final StringBuilder text = new StringBuilder();
@@ -14,7 +12,9 @@ final class PrometheusText {
         output.addStorage(report);
         output.addProblems(report);
         output.addCounter(
-                "sent_bytes", "Bytes sent, with IP and UDP headers.", report.bandwidth().sentBytes());
+                "sent_bytes",
+                "Bytes sent, with IP and UDP headers.",
+                report.bandwidth().sentBytes());
         output.addCounter(
                 "received_bytes",
                 "Bytes received, with IP and UDP headers.",

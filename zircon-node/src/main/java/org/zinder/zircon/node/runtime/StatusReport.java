@@ -1,10 +1,10 @@
 package org.zinder.zircon.node.runtime;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.time.Duration;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.storage.StorageStatus;
 

@@ -9,7 +9,6 @@ import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.model.Role;
-import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.LockedDataDirectory;
@@ -34,24 +33,36 @@ public final class ZirconNode implements AutoCloseable {
     private final ApiEndpoint apiEndpoint;
 
     /** The order of {@code resources.push} is the reverse of the shutdown sequence. */
-    private ZirconNode(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources) throws IOException {
+    private ZirconNode(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources)
+            throws IOException {
         this.resources = resources;
-        LockedDataDirectory directory = resources.push(LockedDataDirectory.open(config.dataDirectory(), config.inviteFile()));
+        LockedDataDirectory directory =
+                resources.push(LockedDataDirectory.open(config.dataDirectory(), config.inviteFile()));
         DataDirectory layout = directory.getLayout();
         Invite invite = directory.getInvite();
         Role role = invite.getMember().role();
         loop = new NodeLoop(threads.selectEventLoop());
 
-        FileStateStore stateStore = resources.push(new FileStateStore(layout.getStateFile(), threads.getDiskExecutor()));
+        FileStateStore stateStore =
+                resources.push(new FileStateStore(layout.getStateFile(), threads.getDiskExecutor()));
         ChunkStore chunkStore = role == Role.READER
                 ? new EmptyChunkStore(loop)
-                : resources.push(SqliteChunkStore.open(layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
+                : resources.push(SqliteChunkStore.open(
+                        layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
         transport = resources.push(bindTransport(config, invite.getCredentials(), hooks, loop));
-        Host host = new Host(loop, new BufferedSecureRandom(), transport, new NodeCryptography(invite.getCredentials()), chunkStore, stateStore);
+        Host host = new Host(
+                loop,
+                new BufferedSecureRandom(),
+                transport,
+                new NodeCryptography(invite.getCredentials()),
+                chunkStore,
+                stateStore);
         // The seeds stay unresolved, so that each dial looks up a seed's current address.
-        NodeSettings settings = new NodeSettings(invite.getMember(), invite.getSeeds(), invite.getReplicaCount(), config.pathCacheBytes());
+        NodeSettings settings = new NodeSettings(
+                invite.getMember(), invite.getSeeds(), invite.getReplicaCount(), config.pathCacheBytes());
         protocol = loop.callAndWait(() -> new ProtocolNode(hooks.hostWrapper().apply(host), settings));
-        chunkNetwork = new LocalChunkNetwork(loop, protocol::openSession, protocol::getSharedSession, role == Role.PUBLISHER);
+        chunkNetwork =
+                new LocalChunkNetwork(loop, protocol::openSession, protocol::getSharedSession, role == Role.PUBLISHER);
 
         ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), directory.getApiToken()));
         resources.push(this::stopProtocol);
@@ -75,7 +86,8 @@ public final class ZirconNode implements AutoCloseable {
         return start(config, threads, hooks, new ResourceStack());
     }
 
-    private static ZirconNode start(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources) throws IOException {
+    private static ZirconNode start(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources)
+            throws IOException {
         try {
             return new ZirconNode(config, threads, hooks, resources);
         } catch (IOException | RuntimeException exception) {
@@ -97,7 +109,8 @@ public final class ZirconNode implements AutoCloseable {
                     traffic.sentBytesPerSecond(),
                     traffic.receivedBytesPerSecond(),
                     transport.getUplinkBytesPerSecond());
-            return StatusReport.create(protocol.getStatus(), Duration.ofNanos(loop.getNanoTime()), bandwidth, loop.getFailedTaskCount());
+            return StatusReport.create(
+                    protocol.getStatus(), Duration.ofNanos(loop.getNanoTime()), bandwidth, loop.getFailedTaskCount());
         });
     }
 
@@ -123,7 +136,8 @@ public final class ZirconNode implements AutoCloseable {
         });
     }
 
-    private static QuicTransport bindTransport(NodeConfig config, Credentials credentials, NodeHooks hooks, NodeLoop loop) throws IOException {
+    private static QuicTransport bindTransport(
+            NodeConfig config, Credentials credentials, NodeHooks hooks, NodeLoop loop) throws IOException {
         TransportOptions options = TransportOptions.DEFAULTS.withDatagramHandlers(hooks.datagramHandlers());
         if (config.uploadBytesPerSecond() != NodeConfig.NO_UPLOAD_LIMIT) {
             options = options.withUploadLimit(config.uploadBytesPerSecond());
@@ -137,7 +151,8 @@ public final class ZirconNode implements AutoCloseable {
 
     private ApiServer startApiServer(InetSocketAddress address, String token) throws IOException {
         try {
-            return ApiServer.start(address, token, chunkNetwork, this::getStatus, () -> PrometheusText.render(getStatus()));
+            return ApiServer.start(
+                    address, token, chunkNetwork, this::getStatus, () -> PrometheusText.render(getStatus()));
         } catch (IOException exception) {
             throw new IOException(exception.getMessage() + "; choose another address with --api", exception);
         }

@@ -20,14 +20,16 @@ import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.node.config.ConfigException;
 
 class FileStateStoreTest {
-    private static final Contact GUARD = new Contact(new NodeId(-5, 7), Color.BLUE, new InetSocketAddress("127.0.0.1", 9), 2_000_000, false);
+    private static final Contact GUARD =
+            new Contact(new NodeId(-5, 7), Color.BLUE, new InetSocketAddress("127.0.0.1", 9), 2_000_000, false);
 
     @TempDir
     Path directory;
 
     @Test
     void opensVersionOneFixture() throws IOException {
-        FileStateStore store = new FileStateStore(Path.of("src/test/resources/data-directory-v1/state.json"), Runnable::run);
+        FileStateStore store =
+                new FileStateStore(Path.of("src/test/resources/data-directory-v1/state.json"), Runnable::run);
 
         assertThat(store.load()).isEqualTo(new SavedState(Color.BLUE, List.of(GUARD), List.of(), 40_000));
     }
@@ -49,10 +51,19 @@ class FileStateStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "null", "{}", "{\"color\":", "{\"color\":9,\"networkSizePeak\":0,\"guards\":[],\"knownPeers\":[]}"})
+    @ValueSource(
+            strings = {
+                "",
+                "null",
+                "{}",
+                "{\"color\":",
+                "{\"color\":9,\"networkSizePeak\":0,\"guards\":[],\"knownPeers\":[]}"
+            })
     void refusesDamagedFileAndNamesTheFix(String text) throws IOException {
         Path file = Files.writeString(directory.resolve("state.json"), text);
 
-        assertThatThrownBy(() -> new FileStateStore(file, Runnable::run)).isInstanceOf(ConfigException.class).hasMessageContaining("delete it");
+        assertThatThrownBy(() -> new FileStateStore(file, Runnable::run))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("delete it");
     }
 }

@@ -53,7 +53,10 @@ class ZirconNodeTest {
     @Test
     void nodeWithoutPeersAnswersRetryLater() throws IOException {
         try (ZirconNode node = startNode(Role.VOLUNTEER)) {
-            FetchResult result = node.getChunkNetwork().getSharedSession().fetch(new ChunkKey(1, 2, 3, 4), Urgency.INTERACTIVE).join();
+            FetchResult result = node.getChunkNetwork()
+                    .getSharedSession()
+                    .fetch(new ChunkKey(1, 2, 3, 4), Urgency.INTERACTIVE)
+                    .join();
 
             assertThat(result).isEqualTo(FetchResult.RETRY_LATER);
             assertThat(node.getStatus().ready()).isFalse();
@@ -83,12 +86,16 @@ class ZirconNodeTest {
     @Test
     void metricsAreWellFormedAndUnique() throws IOException {
         try (ZirconNode node = startNode(Role.VOLUNTEER)) {
-            List<String> samples = PrometheusText.render(node.getStatus()).lines().filter(line -> !line.startsWith("#")).toList();
+            List<String> samples = PrometheusText.render(node.getStatus())
+                    .lines()
+                    .filter(line -> !line.startsWith("#"))
+                    .toList();
 
             assertThat(samples)
                     .contains("zircon_ready 0", "zircon_task_failures_total 0")
                     .allMatch(line -> line.matches("zircon_[a-z0-9_]+(\\{code=\"[a-z_]+\"})? \\d+"));
-            assertThat(samples.stream().map(line -> line.substring(0, line.indexOf(' ')))).doesNotHaveDuplicates();
+            assertThat(samples.stream().map(line -> line.substring(0, line.indexOf(' '))))
+                    .doesNotHaveDuplicates();
         }
     }
 
@@ -112,6 +119,7 @@ class ZirconNodeTest {
     private ZirconNode startNode(Invite invite) throws IOException {
         Path inviteFile = directory.resolve("node.invite");
         invite.write(inviteFile);
-        return ZirconNode.start(new ConfigLoader(dataDirectory, Map.of(ConfigKey.LISTEN, "127.0.0.1:0")).load(inviteFile));
+        return ZirconNode.start(
+                new ConfigLoader(dataDirectory, Map.of(ConfigKey.LISTEN, "127.0.0.1:0")).load(inviteFile));
     }
 }
