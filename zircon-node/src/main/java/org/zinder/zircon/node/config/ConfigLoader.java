@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines command-line options, {@code config.toml} and the defaults, in that order of precedence. */
 public final class ConfigLoader {
-    static final long MIN_STORAGE_BYTES = 1_000_000;
+    /** The chunk store reserves 4 MiB for its index. */
+    static final long MIN_STORAGE_BYTES = 5_000_000;
+
     static final long MIN_UPLOAD_BYTES_PER_SECOND = 32_000;
 
     private final DataDirectory directory;

@@ -9,6 +9,7 @@ import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.LockedDataDirectory;
@@ -154,7 +155,10 @@ public final class ZirconNode implements AutoCloseable {
             return ApiServer.start(
                     address, token, chunkNetwork, this::getStatus, () -> PrometheusText.render(getStatus()));
         } catch (IOException exception) {
-            throw new IOException(exception.getMessage() + "; choose another address with --api", exception);
+            throw new IOException(
+                    "cannot listen on TCP address " + Addresses.format(address) + ": " + exception.getMessage()
+                            + "; choose another address with --api",
+                    exception);
         }
     }
 }
