@@ -66,6 +66,9 @@ public final class ZirconCommand {
         subcommands.put("network", NetworkCommand.class);
 
         // Test clusters.
+        subcommands.put("demo", DemoCommand.class);
+        subcommands.put("cluster", ClusterCommand.class);
+        subcommands.put("bench", BenchCommand.class);
 
         // Simulation.
 

@@ -1,0 +1,37 @@
+package org.zinder.zircon.cli;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.testbed.cluster.Churn;
+import picocli.CommandLine.Option;
+
+/** The options that {@code cluster churn} and {@code bench} share. */
+final class ChurnOptions {
+    @Option(
+            names = "--churn",
+            paramLabel = "MODEL",
+            description = "Crash random nodes. returning: 90%% come back with their disk. permanent: all are replaced.")
+    Churn.@Nullable Model model;
+
+    @Option(
+            names = "--churn-rate",
+            paramLabel = "PERCENT",
+            description = "Share of the nodes that crash each hour. Default: ${DEFAULT-VALUE}.")
+    double percentPerHour = Churn.DEFAULT_PERCENT_PER_HOUR;
+
+    @Option(
+            names = "--downtime",
+            paramLabel = "TIME",
+            converter = DurationConverter.class,
+            description = "Mean time until a crashed node returns or is replaced. Default: 5m.")
+    Duration meanDowntime = Duration.ofMinutes(5);
+
+    Optional<Churn> findChurn() {
+        return Optional.ofNullable(model).map(this::createChurn);
+    }
+
+    Churn createChurn(Churn.Model churnModel) {
+        return new Churn(churnModel, percentPerHour, meanDowntime);
+    }
+}

@@ -1,0 +1,234 @@
+package org.zinder.zircon.testbed.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.zinder.zircon.node.config.Units;
+import org.zinder.zircon.testbed.cluster.Cluster;
+import org.zinder.zircon.testbed.cluster.ClusterDirectory;
+import org.zinder.zircon.testbed.cluster.ClusterState;
+import org.zinder.zircon.testbed.cluster.Deadline;
+import org.zinder.zircon.testbed.cluster.Parallel;
+
+/** The steps of a benchmark on one host. Each writes a history file to {@code historyDirectory} and returns it. */
+public record Bench(Cluster cluster, Path historyDirectory, Consumer<String> progress) {
+    /** Time to open the history and the connections before the first idle measurement. */
+    private static final Duration SETUP_DURATION = Duration.ofSeconds(1);
+
+    private static final int MAX_PRELOAD_CHUNK_CONCURRENCY = 256;
+    private static final int MAX_PRELOAD_FILE_CONCURRENCY = 32;
+    private static final int NODES_PER_CONCURRENT_FILE = 4;
+    private static final Duration PRELOAD_RETRY_DURATION = Duration.ofMinutes(5);
+
+    private interface Step {
+        void run(RequestExecutor executor, HistoryFile history) throws IOException, InterruptedException;
+    }
+
+    /** Inserts this host's part of {@code plan} through many nodes at once, and replaces {@code corpus.json}. */
+    public Path preload(CorpusPlan plan) throws IOException, InterruptedException {
+        List<Item> chunks = plan.listChunks(plan.hostIndex());
+        List<Item> files = plan.listFiles();
+        long totalBytes = Stream.concat(chunks.stream(), files.stream())
+                .mapToLong(Item::sizeBytes)
+                .sum();
+        progress.accept("preloading " + chunks.size() + " chunks and " + files.size() + " files, "
+                + Units.formatBytes(totalBytes) + " before replication");
+        return runStep("preload", plan, (executor, history) -> {
+            List<Item> saved = Collections.synchronizedList(new ArrayList<>());
+            ProgressCounter counter = new ProgressCounter("preloaded", totalBytes, progress);
+            try {
+                forEachItem(executor, chunks, files, (item, isFile) -> {
+                    saved.add(insertItem(executor, item, isFile));
+                    counter.add(item.sizeBytes());
+                });
+            } finally {
+                history.append(new HistoryEntry.Saved(sortItems(saved)));
+            }
+            counter.printSummary();
+            List<Item> published = sortItems(saved).stream()
+                    .filter(item -> item.link() != null)
+                    .toList();
+            new Corpus(Corpus.VERSION, plan, published, Map.of(), 0).write(cluster.getDirectory());
+        });
+    }
+
+    /** Runs {@code workload} on the preloaded corpus. Concurrent and later runs read different cold items. */
+    public Path run(Workload workload) throws IOException, InterruptedException {
+        ClusterDirectory directory = cluster.getDirectory();
+        ClusterState state = cluster.readState();
+        Duration leadTime = workload.idleDuration().plus(workload.warmUpDuration());
+        Instant startAt = workload.startAt();
+        if (startAt != null && Instant.now().plus(leadTime).plus(SETUP_DURATION).isAfter(startAt)) {
+            throw new IllegalArgumentException("--start-at " + startAt + " must be at least "
+                    + leadTime.plus(SETUP_DURATION).toSeconds()
+                    + " s from now, to leave time for --idle and --warm-up");
+        }
+        return runStep("run", Corpus.read(directory).plan(), (executor, history) -> {
+            List<Request> schedule = directory.runLocked(() -> reserveSchedule(workload, state));
+            Instant start = Objects.requireNonNullElseGet(
+                    startAt, () -> Instant.now().plus(leadTime).plus(SETUP_DURATION));
+            progress.accept("running " + schedule.size() + " requests at "
+                    + executor.getPool().getSize() + " nodes; the measured part starts at " + start);
+            new LoadRun(cluster, workload, start, executor, history, progress).run(schedule);
+            markReads(Map.of());
+        });
+    }
+
+    /**
+     * Reads every item that a history in {@code historyPaths} records as acknowledged, and the preloaded chunks of
+     * {@code otherHostIndexes}. An item that no attempt within {@code retryDuration} returns is lost.
+     */
+    public Path readBack(List<Path> historyPaths, List<Integer> otherHostIndexes, Duration retryDuration)
+            throws IOException, InterruptedException {
+        Corpus corpus = Corpus.read(cluster.getDirectory());
+        Set<Item> items = new LinkedHashSet<>();
+        for (Path file : HistoryFile.findFiles(historyPaths)) {
+            for (HistoryEntry entry : HistoryFile.readEntries(file)) {
+                if (entry instanceof HistoryEntry.Saved saved) {
+                    items.addAll(saved.items());
+                }
+            }
+        }
+        otherHostIndexes.forEach(hostIndex -> items.addAll(corpus.plan().listChunks(hostIndex)));
+        progress.accept("reading back " + items.size() + " items");
+        return runStep("read-back", corpus.plan(), (executor, history) -> {
+            Map<RequestKind, Integer> itemCounts = new EnumMap<>(RequestKind.class);
+            Stream.of(RequestKind.values())
+                    .filter(RequestKind::isCold)
+                    .forEach(kind -> itemCounts.put(kind, corpus.countItems(kind)));
+            markReads(itemCounts);
+            history.append(readItems(executor, items, retryDuration));
+            markReads(Map.of());
+        });
+    }
+
+    private HistoryEntry.ReadBack readItems(RequestExecutor executor, Set<Item> items, Duration retryDuration)
+            throws IOException, InterruptedException {
+        List<Item> verified = Collections.synchronizedList(new ArrayList<>());
+        List<Item> lost = Collections.synchronizedList(new ArrayList<>());
+        ProgressCounter counter = new ProgressCounter(
+                "read back", items.stream().mapToLong(Item::sizeBytes).sum(), progress);
+        forEachItem(
+                executor,
+                items.stream().filter(item -> item.link() == null).toList(),
+                items.stream().filter(item -> item.link() != null).toList(),
+                (item, _) -> {
+                    boolean found = executeWithRetries(executor, Request.createRead(item), retryDuration)
+                            .isPresent();
+                    (found ? verified : lost).add(item);
+                    counter.add(item.sizeBytes());
+                });
+        counter.printSummary();
+        return new HistoryEntry.ReadBack(sortItems(verified), sortItems(lost));
+    }
+
+    /** Path caches are in memory, so the corpus is unread again once every node has restarted since the last read. */
+    private List<Request> reserveSchedule(Workload workload, ClusterState state) throws IOException {
+        Corpus stored = Corpus.read(cluster.getDirectory());
+        boolean cachesAreEmpty = state.settings().host() == null
+                && state.findRunningNodes().stream()
+                        .allMatch(node -> node.startAtEpochMillis() > stored.lastReadEpochMillis());
+        Corpus corpus = cachesAreEmpty ? stored.withReads(Map.of(), 0) : stored;
+        List<Request> schedule = new ScheduleBuilder(
+                        workload, corpus, state.settings().pathCacheBytes() > 0, RandomGenerator.getDefault())
+                .buildSchedule();
+        writeReads(corpus, workload.requestCounts());
+        return schedule;
+    }
+
+    private void markReads(Map<RequestKind, Integer> addedCounts) throws IOException, InterruptedException {
+        cluster.getDirectory().runLocked(() -> writeReads(Corpus.read(cluster.getDirectory()), addedCounts));
+    }
+
+    private Corpus writeReads(Corpus corpus, Map<RequestKind, Integer> addedCounts) throws IOException {
+        Map<RequestKind, Integer> readCounts = new EnumMap<>(RequestKind.class);
+        readCounts.putAll(corpus.readCounts());
+        addedCounts.forEach((kind, count) -> readCounts.merge(kind, count, Integer::sum));
+        readCounts.keySet().removeIf(kind -> !kind.isCold());
+        Corpus updated = corpus.withReads(readCounts, System.currentTimeMillis());
+        updated.write(cluster.getDirectory());
+        return updated;
+    }
+
+    private Path runStep(String name, CorpusPlan plan, Step step) throws IOException, InterruptedException {
+        ClusterState state = cluster.readState();
+        HistoryEntry.Header header = new HistoryEntry.Header(
+                HistoryEntry.VERSION,
+                UUID.randomUUID().toString(),
+                name,
+                plan.hostIndex(),
+                plan.hostCount(),
+                state.settings().profile().toString(),
+                state.findRunningNodes().size(),
+                state.findRunningProcesses().size(),
+                state.settings().pathCacheBytes());
+        try (HistoryFile history = HistoryFile.create(historyDirectory, header);
+                RequestExecutor executor = new RequestExecutor(cluster, history)) {
+            step.run(executor, history);
+            history.append(new HistoryEntry.End());
+            return history.getPath();
+        }
+    }
+
+    private interface ItemAction {
+        void run(Item item, boolean isFile) throws IOException, InterruptedException;
+    }
+
+    /** Processes chunks and files at once, with a concurrency that grows with the number of nodes. */
+    private static void forEachItem(RequestExecutor executor, List<Item> chunks, List<Item> files, ItemAction action)
+            throws IOException, InterruptedException {
+        int nodeCount = executor.getPool().getSize();
+        int chunkConcurrency = Math.min(2 * nodeCount, MAX_PRELOAD_CHUNK_CONCURRENCY);
+        int fileConcurrency = Math.clamp(nodeCount / NODES_PER_CONCURRENT_FILE, 1, MAX_PRELOAD_FILE_CONCURRENCY);
+        Parallel.forEach(
+                List.of(false, true),
+                2,
+                isFile -> Parallel.forEach(
+                        isFile ? files : chunks,
+                        isFile ? fileConcurrency : chunkConcurrency,
+                        item -> action.run(item, isFile)));
+    }
+
+    private static Item insertItem(RequestExecutor executor, Item item, boolean isFile)
+            throws IOException, InterruptedException {
+        Request request = new Request(Duration.ZERO, isFile ? RequestKind.PUBLISH : RequestKind.INSERT, item, 0, false);
+        return executeWithRetries(executor, request, PRELOAD_RETRY_DURATION)
+                .orElseThrow(() -> new IOException("the network refused an insert for "
+                        + PRELOAD_RETRY_DURATION.toMinutes() + " minutes; the nodes' --storage may be too small"));
+    }
+
+    /** Each attempt goes to a random node. */
+    private static Optional<Item> executeWithRetries(RequestExecutor executor, Request request, Duration retryDuration)
+            throws IOException, InterruptedException {
+        AtomicReference<Item> item = new AtomicReference<>();
+        boolean succeeded = Deadline.createAfter(retryDuration).waitUntil(() -> {
+            RequestExecutor.Result result = executor.execute(request);
+            item.set(result.item());
+            return result.outcome() == Outcome.OK;
+        });
+        return succeeded ? Optional.ofNullable(item.get()) : Optional.empty();
+    }
+
+    /** Sorted items compress well. */
+    private static List<Item> sortItems(List<Item> items) {
+        return List.copyOf(items).stream()
+                .sorted(Comparator.comparingLong(Item::series).thenComparingInt(Item::index))
+                .toList();
+    }
+}

@@ -1,0 +1,99 @@
+package org.zinder.zircon.testbed.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The merged and checked result of any number of histories. Times count from the earliest measured request.
+ *
+ * @param passed whether there was no wrong byte, no false not-found and no lost item
+ * @param warnings what limits the meaning of the figures
+ */
+public record BenchReport(
+        int version,
+        boolean passed,
+        Setup setup,
+        Integrity integrity,
+        List<Phase> phases,
+        List<Interval> series,
+        @Nullable Cost cost,
+        List<Event> events,
+        List<String> warnings) {
+
+    static final int VERSION = 1;
+
+    /** {@code coldBasis} says why no path cache held the content of the cold requests. */
+    public record Setup(int hostCount, int nodeCount, int processCount, String profile, String coldBasis) {}
+
+    /**
+     * An item is a chunk or a file.
+     *
+     * @param lostCount items that a read-back could not fetch
+     * @param unverifiedCount acknowledged items that no read-back has tried
+     */
+    public record Integrity(
+            long wrongBytesCount,
+            long falseNotFoundCount,
+            int acknowledgedCount,
+            int verifiedCount,
+            int lostCount,
+            int unverifiedCount) {}
+
+    /** A null percentile is infinite: it falls on a request that was refused or failed. */
+    public record Latencies(
+            String kind,
+            long count,
+            long retryLaterCount,
+            long errorCount,
+            long clientCrashedCount,
+            @Nullable Long p50Millis,
+            @Nullable Long p95Millis,
+            @Nullable Long p99Millis,
+            @Nullable Long maxMillis,
+            double shareWithin5Seconds) {}
+
+    public record Phase(String name, List<Latencies> latencies) {}
+
+    /** {@code cores} and {@code residentBytes} are sums over the node processes of all hosts. */
+    public record Interval(long startSeconds, List<Latencies> latencies, double cores, long residentBytes) {}
+
+    /** {@code cpuMillisPerFetch} excludes the idle cost, and counts each 32 KiB of a file as one fetch. */
+    public record Cost(
+            double cpuMillisPerFetch,
+            long fetchedChunkCount,
+            double idleCores,
+            double loadCores,
+            long peakResidentBytesPerNode,
+            long peakProcessResidentBytes) {}
+
+    public record Event(long seconds, int hostIndex, String description) {}
+
+    /** Merges the history files among and below {@code paths}. A null {@code interval} suits the run's length. */
+    public static BenchReport read(List<Path> paths, @Nullable Duration interval) throws IOException {
+        if (interval != null && (!interval.isPositive() || interval.toMillis() % LoadRun.WINDOW.toMillis() != 0)) {
+            throw new IllegalArgumentException("--interval must be a positive multiple of " + LoadRun.WINDOW.toSeconds()
+                    + " s, got " + interval.toMillis() + " ms");
+        }
+        List<Path> files = HistoryFile.findFiles(paths);
+        if (files.isEmpty()) {
+            throw new IllegalArgumentException("no history file (*" + HistoryFile.SUFFIX + ") is in " + paths);
+        }
+        ReportBuilder builder = new ReportBuilder();
+        for (Path file : files) {
+            builder.addHistory(HistoryFile.readEntries(file));
+        }
+        return builder.buildReport(interval);
+    }
+
+    public String formatJson() {
+        return new JsonMapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
+    }
+
+    public String formatText() {
+        return new ReportFormatter(this).formatReport();
+    }
+}

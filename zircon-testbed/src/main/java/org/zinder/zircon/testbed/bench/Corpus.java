@@ -1,0 +1,72 @@
+package org.zinder.zircon.testbed.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.zinder.zircon.testbed.cluster.ClusterDirectory;
+import org.zinder.zircon.testbed.cluster.JsonFiles;
+
+/**
+ * The contents of {@code corpus.json}: a completed preload, and how much of it has been read.
+ *
+ * @param files the published files, with their links
+ * @param readCounts for each cold kind, the number of reads that runs have reserved; the first read of an item is cold
+ * @param lastReadEpochMillis when the last run or read-back ended, or is scheduled to end
+ */
+public record Corpus(
+        int version,
+        CorpusPlan plan,
+        List<Item> files,
+        Map<RequestKind, Integer> readCounts,
+        long lastReadEpochMillis) {
+    static final int VERSION = 1;
+
+    public static Corpus read(ClusterDirectory directory) throws IOException {
+        if (!exists(directory)) {
+            throw new IllegalArgumentException(
+                    directory.path() + " has no corpus (corpus.json is missing); run 'zircon bench preload' first");
+        }
+        return JsonFiles.read(getFile(directory), Corpus.class, VERSION);
+    }
+
+    /** The link of the crowd's file, if this host published it. */
+    public List<Item> listHotFiles() {
+        return listFiles(CorpusPlan.Series.HOT_FILE);
+    }
+
+    static boolean exists(ClusterDirectory directory) {
+        return Files.exists(getFile(directory));
+    }
+
+    void write(ClusterDirectory directory) throws IOException {
+        JsonFiles.write(getFile(directory), this);
+    }
+
+    List<Item> listFiles(CorpusPlan.Series series) {
+        long seriesSeed = plan.deriveSeed(series);
+        return files.stream().filter(file -> file.series() == seriesSeed).toList();
+    }
+
+    /** The number of distinct reads of {@code kind} that this host can make. */
+    int countItems(RequestKind kind) {
+        return switch (kind) {
+            case COLD_CHUNK -> plan.coldChunkCount();
+            case POPULAR_CHUNK -> plan.popularChunkCount() * plan.hostCount();
+            case DOCUMENT -> plan.documentCount();
+            case VIDEO, FIRST_MEGABYTE -> plan.videoCount();
+            case SEEK -> plan.hasSeekVideo() ? (int) (plan.videoBytes() / CorpusPlan.MEGABYTE) : 0;
+            case HOT_FILE -> listHotFiles().size();
+            case INSERT, PUBLISH -> Integer.MAX_VALUE;
+        };
+    }
+
+    Corpus withReads(Map<RequestKind, Integer> newReadCounts, long endEpochMillis) {
+        return new Corpus(version, plan, files, newReadCounts, Math.max(lastReadEpochMillis, endEpochMillis));
+    }
+
+    private static Path getFile(ClusterDirectory directory) {
+        return directory.path().resolve("corpus.json");
+    }
+}

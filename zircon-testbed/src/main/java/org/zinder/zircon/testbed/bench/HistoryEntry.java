@@ -1,0 +1,67 @@
+package org.zinder.zircon.testbed.bench;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One line of a history file, which is gzip-compressed JSON Lines. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(HistoryEntry.Header.class),
+    @JsonSubTypes.Type(HistoryEntry.Requests.class),
+    @JsonSubTypes.Type(HistoryEntry.Saved.class),
+    @JsonSubTypes.Type(HistoryEntry.ReadBack.class),
+    @JsonSubTypes.Type(HistoryEntry.Violation.class),
+    @JsonSubTypes.Type(HistoryEntry.Event.class),
+    @JsonSubTypes.Type(HistoryEntry.Usage.class),
+    @JsonSubTypes.Type(HistoryEntry.Cost.class),
+    @JsonSubTypes.Type(HistoryEntry.End.class)
+})
+sealed interface HistoryEntry {
+    int VERSION = 1;
+
+    /**
+     * The first line.
+     *
+     * @param id distinguishes histories, so that a second copy of one is not counted twice
+     */
+    record Header(
+            int version,
+            String id,
+            String step,
+            int hostIndex,
+            int hostCount,
+            String profile,
+            int nodeCount,
+            int processCount,
+            long pathCacheBytes)
+            implements HistoryEntry {}
+
+    /** The requests that share these values. Sorted latencies compress to about one byte each. */
+    record Requests(Group group, List<Integer> latenciesMillis) implements HistoryEntry {}
+
+    /** {@code windowEpochMillis} is the start of the 10 s window in which the requests were scheduled. */
+    record Group(String phase, long windowEpochMillis, RequestKind kind, boolean reread, Outcome outcome) {}
+
+    /** Items whose insert was acknowledged. */
+    record Saved(List<Item> items) implements HistoryEntry {}
+
+    /** The result of the final read of acknowledged items, with retries. */
+    record ReadBack(List<Item> verified, List<Item> lost) implements HistoryEntry {}
+
+    /** Wrong bytes or a false not-found, in any step. */
+    record Violation(long epochMillis, Outcome outcome, Item item, int nodeIndex) implements HistoryEntry {}
+
+    /** A fault that the run injected, or a warning. */
+    record Event(long epochMillis, String description) implements HistoryEntry {}
+
+    /** The node processes of one host over the 10 s before {@code epochMillis}. */
+    record Usage(long epochMillis, int nodeCount, double cores, long residentBytes, long maxProcessResidentBytes)
+            implements HistoryEntry {}
+
+    /** The CPU time of one host's node processes over a run, and the chunks of content that its clients received. */
+    record Cost(double idleCores, long elapsedMillis, long cpuMillis, long fetchedChunkCount) implements HistoryEntry {}
+
+    /** The last line. A history without it was cut short, and lacks the requests that were pending. */
+    record End() implements HistoryEntry {}
+}

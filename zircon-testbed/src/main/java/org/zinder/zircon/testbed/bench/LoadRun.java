@@ -1,0 +1,237 @@
+package org.zinder.zircon.testbed.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.testbed.bench.HistoryEntry.Group;
+import org.zinder.zircon.testbed.cluster.Churn;
+import org.zinder.zircon.testbed.cluster.Cluster;
+import org.zinder.zircon.testbed.cluster.ClusterNode;
+import org.zinder.zircon.testbed.cluster.Parallel;
+
+/** Issues a schedule's requests on time, whatever the answers, injects the workload's faults, and records both. */
+final class LoadRun {
+    static final Duration WINDOW = Duration.ofSeconds(10);
+
+    /** A request beyond this limit fails at once. Each pending request holds a descriptor. */
+    private static final int MAX_PENDING_REQUESTS = 10_000;
+
+    private final Cluster cluster;
+    private final Workload workload;
+    private final RequestExecutor executor;
+    private final HistoryFile history;
+    private final Consumer<String> progress;
+    private final Instant start;
+    private final long startNanos;
+    private final NavigableMap<Duration, String> phases;
+    private final UsageMeter meter;
+    private final LongAdder fetchedChunkCount = new LongAdder();
+    private final CountDownLatch requestsEnded = new CountDownLatch(1);
+    private final Map<Group, List<Integer>> latenciesMillis = new HashMap<>();
+
+    private interface Task {
+        void run() throws IOException, InterruptedException;
+    }
+
+    LoadRun(
+            Cluster cluster,
+            Workload workload,
+            Instant start,
+            RequestExecutor executor,
+            HistoryFile history,
+            Consumer<String> progress) {
+        this.cluster = cluster;
+        this.workload = workload;
+        this.executor = executor;
+        this.history = history;
+        this.progress = progress;
+        this.start = start;
+        startNanos = System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
+        phases = workload.listPhases();
+        meter = new UsageMeter(cluster);
+    }
+
+    void run(List<Request> schedule) throws IOException, InterruptedException {
+        sleepUntil(workload.warmUpDuration().plus(workload.idleDuration()).negated());
+        double idleCoresBefore = measureIdleCores();
+        AtomicReference<UsageMeter.Reading> firstReading = new AtomicReference<>(meter.takeReading());
+        List<Task> tasks = List.of(
+                () -> issueRequests(schedule), () -> recordWindows(firstReading), this::killFifth, this::runChurn);
+        Parallel.forEach(tasks, tasks.size(), Task::run);
+        UsageMeter.Reading first = Objects.requireNonNull(firstReading.get());
+        UsageMeter.Reading last = meter.takeReading();
+        flushRequests();
+        // Work left over from the preload or the run raises either idle figure, so the lower one is the better.
+        history.append(new HistoryEntry.Cost(
+                Math.min(idleCoresBefore, measureIdleCores()),
+                Duration.ofNanos(last.nanoTime() - first.nanoTime()).toMillis(),
+                last.cpuTime().minus(first.cpuTime()).toMillis(),
+                fetchedChunkCount.sum()));
+    }
+
+    private double measureIdleCores() throws IOException, InterruptedException {
+        UsageMeter.Reading before = meter.takeReading();
+        Thread.sleep(workload.idleDuration());
+        return meter.takeReading().computeCoresSince(before);
+    }
+
+    private void issueRequests(List<Request> schedule) throws InterruptedException, IOException {
+        Semaphore permits = new Semaphore(MAX_PENDING_REQUESTS);
+        AtomicReference<IOException> historyFailure = new AtomicReference<>();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Request request : schedule) {
+                sleepUntil(request.startOffset());
+                if (!permits.tryAcquire()) {
+                    recordOutcome(request, request.kind(), Outcome.ERROR, System.nanoTime());
+                    continue;
+                }
+                threads.execute(() -> {
+                    try {
+                        executeRequest(request);
+                    } catch (IOException e) {
+                        historyFailure.set(e);
+                    } catch (InterruptedException e) {
+                        Thread.currentThread().interrupt();
+                    } finally {
+                        permits.release();
+                    }
+                });
+            }
+            sleepUntil(workload.duration());
+        } finally {
+            requestsEnded.countDown();
+        }
+        IOException failure = historyFailure.get();
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private void executeRequest(Request request) throws IOException, InterruptedException {
+        RequestExecutor.Result result = executor.execute(request);
+        recordOutcome(request, request.kind(), result.outcome(), System.nanoTime());
+        if (request.kind() == RequestKind.VIDEO) {
+            recordOutcome(
+                    request,
+                    RequestKind.FIRST_MEGABYTE,
+                    result.firstMegabyteNanos().isPresent() ? Outcome.OK : result.outcome(),
+                    result.firstMegabyteNanos().orElseGet(System::nanoTime));
+        }
+        if (result.outcome() != Outcome.OK) {
+            return;
+        }
+        if (request.kind().isWrite()) {
+            // The last acknowledgements before a power loss are the ones that a read-back must check.
+            history.append(new HistoryEntry.Saved(List.of(result.item())));
+            history.sync();
+        } else if (!request.startOffset().isNegative()) {
+            fetchedChunkCount.add(Math.ceilDiv(request.getLengthBytes(), Chunk.SIZE_BYTES));
+        }
+    }
+
+    private synchronized void recordOutcome(Request request, RequestKind kind, Outcome outcome, long endNanos) {
+        long offsetNanos = request.startOffset().toNanos();
+        Group group = new Group(
+                Objects.requireNonNull(phases.floorEntry(request.startOffset())).getValue(),
+                start.toEpochMilli() + Math.floorDiv(offsetNanos, WINDOW.toNanos()) * WINDOW.toMillis(),
+                kind,
+                request.reread(),
+                outcome);
+        long latencyMillis = Math.ceilDiv(endNanos - startNanos - offsetNanos, TimeUnit.MILLISECONDS.toNanos(1));
+        latenciesMillis.computeIfAbsent(group, _ -> new ArrayList<>()).add(Math.toIntExact(Math.max(0, latencyMillis)));
+    }
+
+    private void recordWindows(AtomicReference<UsageMeter.Reading> firstReading)
+            throws IOException, InterruptedException {
+        sleepUntil(Duration.ZERO);
+        UsageMeter.Reading previous = meter.takeReading();
+        firstReading.set(previous);
+        boolean ended = false;
+        for (int windowCount = 1; !ended; windowCount++) {
+            Duration offset = WINDOW.multipliedBy(windowCount);
+            ended = requestsEnded.await(getRemainingNanos(offset), TimeUnit.NANOSECONDS);
+            UsageMeter.Reading reading = meter.takeReading();
+            history.append(new HistoryEntry.Usage(
+                    ended ? System.currentTimeMillis() : start.plus(offset).toEpochMilli(),
+                    reading.nodeCount(),
+                    reading.computeCoresSince(previous),
+                    reading.residentBytes().getSum(),
+                    Math.max(0, reading.residentBytes().getMax())));
+            previous = reading;
+            if (!ended) {
+                progress.accept(offset.toSeconds() + " s: " + flushRequests());
+            }
+        }
+    }
+
+    /** Returns a summary of the requests that it wrote. */
+    private String flushRequests() throws IOException {
+        Map<Group, List<Integer>> groups;
+        synchronized (this) {
+            groups = Map.copyOf(latenciesMillis);
+            latenciesMillis.clear();
+        }
+        int okCount = 0;
+        int totalCount = 0;
+        for (Map.Entry<Group, List<Integer>> entry : groups.entrySet()) {
+            history.append(new HistoryEntry.Requests(
+                    entry.getKey(), entry.getValue().stream().sorted().toList()));
+            totalCount += entry.getValue().size();
+            okCount += entry.getKey().outcome() == Outcome.OK ? entry.getValue().size() : 0;
+        }
+        history.sync();
+        return okCount + " of " + totalCount + " requests succeeded";
+    }
+
+    private void killFifth() throws IOException, InterruptedException {
+        Duration offset = workload.killFifthAt();
+        if (offset == null) {
+            return;
+        }
+        sleepUntil(offset);
+        List<ClusterNode> nodes = new ArrayList<>(cluster.readState().findRunningNodes());
+        Collections.shuffle(nodes);
+        List<ClusterNode> victims = nodes.subList(0, nodes.size() / 5);
+        executor.getPool().remove(victims);
+        cluster.crash(victims.stream().map(ClusterNode::index).toList());
+        recordEvent(victims.size() + " of " + nodes.size() + " nodes crashed");
+    }
+
+    private void runChurn() throws IOException, InterruptedException {
+        Churn churn = workload.churn();
+        if (churn != null) {
+            sleepUntil(Duration.ZERO);
+            churn.runUntil(start.plus(workload.duration()), cluster, RandomGenerator.getDefault(), this::recordEvent);
+        }
+    }
+
+    private void recordEvent(String description) throws IOException {
+        progress.accept(description);
+        history.append(new HistoryEntry.Event(System.currentTimeMillis(), description));
+    }
+
+    private void sleepUntil(Duration offset) throws InterruptedException {
+        Thread.sleep(Duration.ofNanos(getRemainingNanos(offset)));
+    }
+
+    private long getRemainingNanos(Duration offset) {
+        return startNanos + offset.toNanos() - System.nanoTime();
+    }
+}

@@ -1,0 +1,88 @@
+package org.zinder.zircon.testbed.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.testbed.cluster.Cluster;
+import org.zinder.zircon.testbed.cluster.ClusterNode;
+import org.zinder.zircon.testbed.cluster.NodeClients;
+
+/** Sends each request to a random node of the pool, once, and records every violation in the history. */
+final class RequestExecutor implements AutoCloseable {
+    private static final Logger logger = LoggerFactory.getLogger(RequestExecutor.class);
+    private static final Duration BASE_TIMEOUT = Duration.ofSeconds(60);
+    private static final long MIN_BYTES_PER_SECOND = 50_000;
+
+    private final NodeClients clients = new NodeClients();
+    private final ClientPool pool;
+    private final HistoryFile history;
+    private final Thread refresher;
+
+    /** {@code item} has its link if the request published it. */
+    record Result(Outcome outcome, Item item, OptionalLong firstMegabyteNanos) {}
+
+    RequestExecutor(Cluster cluster, HistoryFile history) throws IOException, InterruptedException {
+        this.history = history;
+        pool = new ClientPool(cluster, clients);
+        refresher = Thread.startVirtualThread(this::refreshPool);
+    }
+
+    ClientPool getPool() {
+        return pool;
+    }
+
+    /** Throws {@link IOException} only if the history or the cluster's state is inaccessible. */
+    Result execute(Request request) throws IOException, InterruptedException {
+        ClusterNode node = pool.chooseNode();
+        Exchange exchange = new Exchange(clients, node, request);
+        Outcome outcome =
+                runWithTimeout(exchange, BASE_TIMEOUT.plusSeconds(request.getLengthBytes() / MIN_BYTES_PER_SECOND));
+        if (outcome.isViolation()) {
+            history.append(
+                    new HistoryEntry.Violation(System.currentTimeMillis(), outcome, request.item(), node.index()));
+        } else if (outcome != Outcome.OK && pool.hasCrashed(node)) {
+            outcome = Outcome.CLIENT_CRASHED;
+        }
+        return new Result(outcome, exchange.getItem(), exchange.getFirstMegabyteNanos());
+    }
+
+    @Override
+    public void close() {
+        refresher.interrupt();
+        clients.close();
+    }
+
+    private static Outcome runWithTimeout(Exchange exchange, Duration timeout) throws InterruptedException {
+        FutureTask<Outcome> task = new FutureTask<>(exchange::run);
+        Thread.startVirtualThread(task);
+        try {
+            return task.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            logger.debug("a request failed", e);
+            return Outcome.ERROR;
+        } finally {
+            task.cancel(true);
+        }
+    }
+
+    private void refreshPool() {
+        try {
+            while (true) {
+                Thread.sleep(ClientPool.REFRESH_INTERVAL);
+                pool.refresh();
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        } catch (IOException e) {
+            if (!Thread.currentThread().isInterrupted()) {
+                logger.warn("the set of client nodes is no longer updated", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package org.zinder.zircon.testbed.bench;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Draws all requests of a run before it starts. Arrivals are a Poisson process with a fixed count. */
+final class ScheduleBuilder {
+    private final Workload workload;
+    private final Corpus corpus;
+    private final boolean cachesEnabled;
+    private final RandomGenerator random;
+    private final ZipfSampler popularity;
+    private final List<Item> documents;
+    private final List<Item> videos;
+    private final List<Integer> seekSlots;
+    private final long writeSeries;
+
+    /** {@code corpus} has the read counts from before this run. */
+    ScheduleBuilder(Workload workload, Corpus corpus, boolean cachesEnabled, RandomGenerator random) {
+        this.workload = workload;
+        this.corpus = corpus;
+        this.cachesEnabled = cachesEnabled;
+        this.random = random;
+        popularity = new ZipfSampler(corpus.countItems(RequestKind.POPULAR_CHUNK));
+        documents = corpus.listFiles(CorpusPlan.Series.DOCUMENTS);
+        videos = corpus.listFiles(CorpusPlan.Series.VIDEOS);
+        seekSlots = new ArrayList<>(
+                IntStream.range(0, corpus.countItems(RequestKind.SEEK)).boxed().toList());
+        // The order depends only on the corpus, so that a later run continues it.
+        Collections.shuffle(seekSlots, new Random(corpus.plan().seed()));
+        writeSeries = random.nextLong();
+    }
+
+    /** Returns the requests in order of their start. */
+    List<Request> buildSchedule() {
+        List<Request> requests = new ArrayList<>();
+        for (RequestKind kind : RequestKind.values()) {
+            int count = workload.getRequestCount(kind);
+            if (count > 0
+                    && corpus.countItems(kind) == 0
+                    && !(kind == RequestKind.HOT_FILE && workload.hotLink() != null)) {
+                throw new IllegalArgumentException("the corpus has nothing for " + kind.getLabel()
+                        + " requests; preload such items, or set the rate of these requests to 0");
+            }
+            List<Duration> offsets = drawOffsets(kind, count);
+            for (int ordinal = 0; ordinal < count; ordinal++) {
+                requests.add(createRequest(offsets.get(ordinal), kind, ordinal));
+            }
+        }
+        addWarmUp(requests);
+        requests.sort(Comparator.comparing(Request::startOffset));
+        return requests;
+    }
+
+    /** Videos are long, so they are spaced evenly from the start. */
+    private List<Duration> drawOffsets(RequestKind kind, int count) {
+        Duration duration = workload.duration();
+        return kind == RequestKind.VIDEO
+                ? IntStream.range(0, count)
+                        .mapToObj(ordinal -> duration.dividedBy(count).multipliedBy(ordinal))
+                        .toList()
+                : random.longs(count, 0, duration.toNanos())
+                        .sorted()
+                        .mapToObj(Duration::ofNanos)
+                        .toList();
+    }
+
+    /** The warm-up reads popular chunks only, at the rate of all chunk fetches, and leaves the cold ones unread. */
+    private void addWarmUp(List<Request> requests) {
+        long warmUpNanos = workload.warmUpDuration().toNanos();
+        if (warmUpNanos == 0 || corpus.countItems(RequestKind.POPULAR_CHUNK) == 0) {
+            return;
+        }
+        double fetchCount =
+                workload.getRequestCount(RequestKind.COLD_CHUNK) + workload.getRequestCount(RequestKind.POPULAR_CHUNK);
+        long count = Math.round(fetchCount * warmUpNanos / workload.duration().toNanos());
+        random.longs(count, -warmUpNanos, 0)
+                .forEach(nanos -> requests.add(createRequest(Duration.ofNanos(nanos), RequestKind.POPULAR_CHUNK, 0)));
+    }
+
+    private Request createRequest(Duration startOffset, RequestKind kind, int ordinal) {
+        CorpusPlan plan = corpus.plan();
+        int readIndex = corpus.readCounts().getOrDefault(kind, 0) + ordinal;
+        int position = kind.isCold() ? readIndex % corpus.countItems(kind) : 0;
+        String hotLink = workload.hotLink();
+        Item item = switch (kind) {
+            case COLD_CHUNK -> plan.getColdChunk(position);
+            case POPULAR_CHUNK -> plan.getPopularChunk(popularity.drawRank(random));
+            case DOCUMENT -> documents.get(position);
+            case VIDEO, FIRST_MEGABYTE -> videos.get(position);
+            case SEEK -> corpus.listFiles(CorpusPlan.Series.SEEK_VIDEO).getFirst();
+            case HOT_FILE ->
+                hotLink == null
+                        ? corpus.listHotFiles().getFirst()
+                        : plan.getHotFile().withLink(hotLink);
+            case INSERT -> Item.createChunk(writeSeries, ordinal);
+            case PUBLISH -> new Item(writeSeries, -1 - ordinal, plan.documentBytes(), null);
+        };
+        long offsetBytes = kind == RequestKind.SEEK ? (long) seekSlots.get(position) * CorpusPlan.MEGABYTE : 0;
+        return new Request(
+                startOffset, kind, item, offsetBytes, kind.isCold() && cachesEnabled && readIndex > position);
+    }
+}

@@ -1,0 +1,76 @@
+package org.zinder.zircon.testbed.bench;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.testbed.cluster.Churn;
+
+/**
+ * The load and the faults of one run on one host. Offsets count from the start, which follows the warm-up.
+ *
+ * @param requestCounts the number of requests of each kind over {@code duration}
+ * @param idleDuration how long idle CPU use is measured, before the warm-up and again after the run
+ * @param startAt the start, so that the phases of many hosts coincide; null to start as soon as possible
+ * @param phaseOffsets the start of each named phase
+ * @param killFifthAt the offset at which a fifth of this host's running nodes crash
+ * @param hotLink the link of the crowd's file, if another host published it
+ */
+public record Workload(
+        Map<RequestKind, Integer> requestCounts,
+        Duration duration,
+        Duration warmUpDuration,
+        Duration idleDuration,
+        @Nullable Instant startAt,
+        Map<String, Duration> phaseOffsets,
+        @Nullable Duration killFifthAt,
+        @Nullable Churn churn,
+        @Nullable String hotLink) {
+
+    /** A run's schedule is held in memory. */
+    public static final int MAX_REQUESTS_PER_KIND = 10_000_000;
+
+    static final String WARM_UP_PHASE = "warm-up";
+
+    public Workload {
+        if (duration.toMillis() <= 0) {
+            throw new IllegalArgumentException("--duration must be positive");
+        }
+        requestCounts.forEach((kind, count) -> {
+            if (count < 0 || count > MAX_REQUESTS_PER_KIND) {
+                throw new IllegalArgumentException("the number of " + kind.getLabel()
+                        + " requests must be between 0 and " + MAX_REQUESTS_PER_KIND + ", got " + count);
+            }
+        });
+        phaseOffsets.forEach((name, offset) -> requireWithinRun("--phase " + name, offset, duration));
+        if (killFifthAt != null) {
+            requireWithinRun("--kill-fifth-at", killFifthAt, duration);
+        }
+    }
+
+    public int getRequestCount(RequestKind kind) {
+        return requestCounts.getOrDefault(kind, 0);
+    }
+
+    /** The name of each phase by its starting offset. */
+    NavigableMap<Duration, String> listPhases() {
+        NavigableMap<Duration, String> phases = new TreeMap<>();
+        phases.put(warmUpDuration.negated(), WARM_UP_PHASE);
+        phases.put(Duration.ZERO, "steady");
+        if (killFifthAt != null) {
+            phases.put(killFifthAt, "crash-minute");
+            phases.put(killFifthAt.plusMinutes(1), "after-crash");
+        }
+        phaseOffsets.forEach((name, offset) -> phases.put(offset, name));
+        return phases;
+    }
+
+    private static void requireWithinRun(String option, Duration offset, Duration duration) {
+        if (offset.isNegative() || offset.compareTo(duration) >= 0) {
+            throw new IllegalArgumentException(option + " is at " + offset.toSeconds()
+                    + " s, which is outside --duration of " + duration.toSeconds() + " s");
+        }
+    }
+}

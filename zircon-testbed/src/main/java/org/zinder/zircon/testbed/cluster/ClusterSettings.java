@@ -1,0 +1,79 @@
+package org.zinder.zircon.testbed.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+
+/**
+ * The options of {@code cluster up}, which also apply to nodes that are added or restarted later.
+ *
+ * @param storageBytes the disk quota of each node
+ * @param uploadBytesPerSecond the upload limit of each node, or {@link NodeConfig#NO_UPLOAD_LIMIT}
+ * @param joinsPerSecond the rate at which a command starts nodes
+ * @param jvmOptions added to the options of each node process
+ * @param host this host's part in a network of many hosts; null for a private network on loopback
+ */
+public record ClusterSettings(
+        int nodeCount,
+        int nodesPerProcess,
+        NetworkProfile profile,
+        long storageBytes,
+        long pathCacheBytes,
+        long uploadBytesPerSecond,
+        double joinsPerSecond,
+        List<String> jvmOptions,
+        @Nullable Host host) {
+
+    /** The smallest network that the protocol supports. */
+    public static final int MIN_NETWORK_SIZE = 16;
+
+    public static final int MAX_NODE_COUNT = 10_000;
+    public static final long DEFAULT_STORAGE_BYTES = 5_000_000_000L;
+    public static final double DEFAULT_JOINS_PER_SECOND = 20;
+
+    /**
+     * @param networkDirectory the output of {@code network init}, of which every host has a copy
+     * @param address the name or IP address at which other hosts reach this one
+     * @param firstPort node {@code index} uses port {@code firstPort + index}
+     */
+    public record Host(String networkDirectory, String address, int firstPort) {}
+
+    public ClusterSettings {
+        int minNodeCount = host == null ? MIN_NETWORK_SIZE : 1;
+        if (nodeCount < minNodeCount || nodeCount > MAX_NODE_COUNT) {
+            throw new IllegalArgumentException(
+                    "--nodes must be between " + minNodeCount + " and " + MAX_NODE_COUNT + ", got " + nodeCount);
+        }
+        if (nodesPerProcess < 1) {
+            throw new IllegalArgumentException("--nodes-per-process must be at least 1, got " + nodesPerProcess);
+        }
+        if (!(joinsPerSecond > 0)) {
+            throw new IllegalArgumentException("--join-rate must be positive, got " + joinsPerSecond);
+        }
+        if (Math.max(pathCacheBytes, uploadBytesPerSecond) > Integer.MAX_VALUE) {
+            throw new IllegalArgumentException("--path-cache must be at most 2GB, and --upload-limit at most 2GB/s");
+        }
+        jvmOptions = List.copyOf(jvmOptions);
+    }
+
+    /** A private network on loopback, with the default of every other option. */
+    public static ClusterSettings createLocal(int nodeCount, int nodesPerProcess, NetworkProfile profile) {
+        return new ClusterSettings(
+                nodeCount,
+                nodesPerProcess,
+                profile,
+                DEFAULT_STORAGE_BYTES,
+                NodeSettings.DEFAULT_PATH_CACHE_BYTES,
+                NodeConfig.NO_UPLOAD_LIMIT,
+                DEFAULT_JOINS_PER_SECOND,
+                List.of(),
+                null);
+    }
+
+    /** The cheapest cluster: 16 nodes in one process, without impairment. */
+    public static ClusterSettings createMinimal() {
+        return createLocal(MIN_NETWORK_SIZE, MIN_NETWORK_SIZE, NetworkProfile.LOOPBACK);
+    }
+}

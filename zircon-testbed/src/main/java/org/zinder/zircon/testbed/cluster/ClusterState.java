@@ -1,0 +1,63 @@
+package org.zinder.zircon.testbed.cluster;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of {@code cluster.json}.
+ *
+ * @param revision incremented by every change, and acknowledged by the node processes
+ * @param seeds the network's seed addresses, to which the profile gives no NAT
+ * @param ownerPid the node processes exit when this process does; null if they outlive every command
+ * @param nodes sorted by index, without gaps
+ */
+public record ClusterState(
+        int version,
+        long revision,
+        ClusterSettings settings,
+        List<String> seeds,
+        @Nullable Long ownerPid,
+        List<ClusterNode> nodes) {
+
+    static final int VERSION = 1;
+
+    public ClusterNode getNode(int index) {
+        if (index < 0 || index >= nodes.size()) {
+            throw new IllegalArgumentException(
+                    "the cluster has no node " + index + "; its indexes are 0 to " + (nodes.size() - 1));
+        }
+        return nodes.get(index);
+    }
+
+    /** The nodes that have not crashed and whose process exists. A paused process counts as running. */
+    public List<ClusterNode> findRunningNodes() {
+        Set<NodeProcess> processes = Set.copyOf(findRunningProcesses());
+        return nodes.stream()
+                .filter(node -> !node.crashed() && processes.contains(node.toProcess()))
+                .toList();
+    }
+
+    public List<NodeProcess> findRunningProcesses() {
+        return nodes.stream()
+                .map(ClusterNode::toProcess)
+                .distinct()
+                .filter(NodeProcess::isRunning)
+                .toList();
+    }
+
+    List<ClusterNode> getNodes(Collection<Integer> indexes) {
+        return indexes.stream().distinct().sorted().map(this::getNode).toList();
+    }
+
+    /** The next revision, in which {@code changedNodes} replace or follow the present entries. */
+    ClusterState withNodes(List<ClusterNode> changedNodes) {
+        TreeMap<Integer, ClusterNode> nodesByIndex =
+                new TreeMap<>(nodes.stream().collect(Collectors.toMap(ClusterNode::index, node -> node)));
+        changedNodes.forEach(node -> nodesByIndex.put(node.index(), node));
+        return new ClusterState(version, revision + 1, settings, seeds, ownerPid, List.copyOf(nodesByIndex.values()));
+    }
+}

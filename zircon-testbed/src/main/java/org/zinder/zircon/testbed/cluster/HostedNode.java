@@ -1,0 +1,50 @@
+package org.zinder.zircon.testbed.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.runtime.NodeHooks;
+import org.zinder.zircon.node.runtime.NodeThreads;
+import org.zinder.zircon.node.runtime.ZirconNode;
+
+/** A production node behind the emulated network. */
+record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
+    static HostedNode start(ClusterNode entry, ClusterSettings settings, EmulatedNetwork network, NodeThreads threads)
+            throws IOException {
+        InetSocketAddress address = entry.toSocketAddress();
+        // A host's own name may resolve to a loopback address, or to a public one that a NAT translates.
+        InetSocketAddress bindAddress = settings.host() == null || isLoopbackLiteral(address)
+                ? address
+                : new InetSocketAddress("0.0.0.0", address.getPort());
+        NodeConfig config = new NodeConfig(
+                entry.toDataDirectory().path(),
+                null,
+                bindAddress,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), address.getPort()),
+                settings.storageBytes(),
+                Math.toIntExact(settings.uploadBytesPerSecond()),
+                Math.toIntExact(settings.pathCacheBytes()));
+        AtomicBoolean disconnected = new AtomicBoolean();
+        NodeHooks hooks =
+                new NodeHooks(List.of(network.createHandler(address, disconnected::get)), UnaryOperator.identity());
+        return new HostedNode(ZirconNode.start(config, threads, hooks), disconnected);
+    }
+
+    /** Drops all further datagrams, so that peers see a crash and not the orderly {@link #close} that follows. */
+    void disconnect() {
+        disconnected.set(true);
+    }
+
+    void close() {
+        node.close();
+    }
+
+    private static boolean isLoopbackLiteral(InetSocketAddress address) {
+        return address.getAddress().isLoopbackAddress()
+                && address.getHostString().equals(address.getAddress().getHostAddress());
+    }
+}

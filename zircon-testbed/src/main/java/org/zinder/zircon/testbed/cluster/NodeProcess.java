@@ -1,0 +1,98 @@
+package org.zinder.zircon.testbed.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import org.zinder.zircon.node.runtime.NodeJvm;
+
+/** An operating system process that hosts nodes. It is identified by {@code id}, since {@code pid} may be reused. */
+public record NodeProcess(long pid, String id, String logFile) {
+    static final String ID_PROPERTY = "zircon.cluster.process";
+
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+    private static final long MEBIBYTE = 1 << 20;
+    private static final long BASE_HEAP_BYTES = 192 * MEBIBYTE;
+    private static final long HEAP_BYTES_PER_NODE = 16 * MEBIBYTE;
+    private static final long YOUNG_BYTES_PER_NODE = MEBIBYTE;
+    private static final long BASE_YOUNG_BYTES = 32 * MEBIBYTE;
+
+    /** Starts a process in its own session, so that a signal to the command's process group does not reach it. */
+    static NodeProcess start(ClusterDirectory directory, ClusterSettings settings, List<ClusterNode> nodes)
+            throws IOException {
+        String id = UUID.randomUUID().toString();
+        Path logFile =
+                directory.getLogDirectory().resolve("node-" + nodes.getFirst().index() + ".log");
+        List<String> options = new ArrayList<>(getMemoryOptions(settings, nodes.size()));
+        options.addAll(settings.jvmOptions());
+        ProcessBuilder builder = NodeJvm.createProcessBuilder(
+                options,
+                NodeProcessMain.class.getName(),
+                List.of(directory.path().toString()));
+        // The JDK reads only the first page of a command line, so the id precedes the class path.
+        builder.command().add(1, formatIdOption(id));
+        findProgram("setsid").ifPresent(setsid -> builder.command().addFirst(setsid.toString()));
+        Process process = builder.redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(logFile.toFile()))
+                .start();
+        process.getOutputStream().close();
+        return new NodeProcess(process.pid(), id, logFile.toString());
+    }
+
+    /** Sends SIGKILL, which also ends a paused process, and waits for the exits. */
+    static void killAll(List<NodeProcess> processes) throws IOException, InterruptedException {
+        processes.forEach(process -> process.findHandle().ifPresent(ProcessHandle::destroyForcibly));
+        Deadline deadline = Deadline.createAfter(EXIT_TIMEOUT);
+        for (NodeProcess process : processes) {
+            if (!deadline.waitUntil(() -> !process.isRunning())) {
+                throw new IOException(
+                        "process " + process.pid + " still runs " + EXIT_TIMEOUT.toSeconds() + " s after SIGKILL");
+            }
+        }
+    }
+
+    /** A zombie has no command line, so it counts as ended. */
+    public Optional<ProcessHandle> findHandle() {
+        return ProcessHandle.of(pid)
+                .filter(handle -> handle.info().commandLine().orElse("").contains(formatIdOption(id)));
+    }
+
+    public boolean isRunning() {
+        return findHandle().isPresent();
+    }
+
+    private static String formatIdOption(String id) {
+        return "-D" + ID_PROPERTY + "=" + id;
+    }
+
+    /** One node keeps the production options. Many need a larger heap, and a collector with short pauses on it. */
+    private static List<String> getMemoryOptions(ClusterSettings settings, int nodeCount) {
+        if (nodeCount == 1) {
+            return List.of();
+        }
+        long heapBytes = BASE_HEAP_BYTES + nodeCount * (HEAP_BYTES_PER_NODE + settings.pathCacheBytes());
+        long youngBytes = BASE_YOUNG_BYTES + nodeCount * YOUNG_BYTES_PER_NODE;
+        return List.of(
+                "-XX:-UseSerialGC",
+                "-XX:+UseG1GC",
+                "-Xmx" + heapBytes / MEBIBYTE + "m",
+                "-Xms" + 2 * youngBytes / MEBIBYTE + "m",
+                "-Xmn" + youngBytes / MEBIBYTE + "m");
+    }
+
+    private static Optional<Path> findProgram(String name) {
+        return Arrays.stream(
+                        Objects.requireNonNullElse(System.getenv("PATH"), "").split(File.pathSeparator, -1))
+                .map(directory -> Path.of(directory, name))
+                .filter(path -> path.isAbsolute() && Files.isExecutable(path))
+                .findFirst();
+    }
+}
