@@ -224,7 +224,9 @@ final class Task implements Cancellable {
         Attempt latest = attempts.getLast();
         Tunnel tunnel = latest.tunnel;
         if (!isBulk()) {
-            return latest.sentAtNanos + tunnel.getRoundTripNanos() + INTERACTIVE_HEDGE_NANOS;
+            // A long round trip to the exit suggests slow links, on which greedy routing takes longer too.
+            long roundTripNanos = tunnel.getRoundTripNanos();
+            return latest.sentAtNanos + roundTripNanos + Math.max(INTERACTIVE_HEDGE_NANOS, roundTripNanos * 3 / 2);
         }
         Window window = latest.window == null ? tunnel.fetchWindow : latest.window;
         long expectedNanos = Math.max(tunnel.getTargetLatencyNanos(window), window.getRecentLatencyNanos() * 5 / 4);

@@ -21,6 +21,12 @@ import org.zinder.zircon.core.tunnel.Tunnels;
  */
 final class TunnelPool implements Tunnel.Listener {
     private static final int TARGET_COUNT = 8;
+    private static final int TUNNELS_PER_GUARD = 2;
+
+    /** A guard with this many of the latest build failures loses its share of the tunnels to the others. */
+    private static final int MAX_GUARD_FAILURES = 3;
+
+    private static final int REMEMBERED_FAILURE_COUNT = 16;
 
     /** Enough tunnels that no file has used, to stripe the next file over all guards. */
     static final int STRIPE_WIDTH = 4;
@@ -36,8 +42,8 @@ final class TunnelPool implements Tunnel.Listener {
 
     private static final double BUILDS_PER_SECOND = 1;
 
-    /** A 7 MB document fits into the first windows of four tunnels. */
-    private static final double INITIAL_FETCH_WINDOW = 58;
+    /** Small enough that a file spreads over all tunnels, and that the faster ones then take more of it. */
+    private static final double INITIAL_FETCH_WINDOW = 18;
 
     private final Host host;
     private final Tunnels tunnels;
@@ -50,6 +56,7 @@ final class TunnelPool implements Tunnel.Listener {
     private final List<Tunnel> expired = new ArrayList<>(0);
     private final List<Tunnel> draining = new ArrayList<>(0);
     private final List<Peer> buildingGuards = new ArrayList<>(0);
+    private final List<Peer> failedGuards = new ArrayList<>(0);
     private long buildAfterNanos;
 
     /** {@code capacityListener} runs when a queued request may have become sendable. */
@@ -142,7 +149,18 @@ final class TunnelPool implements Tunnel.Listener {
                 .toList();
         int unownedCount =
                 (int) current.stream().filter(tunnel -> tunnel.owner == null).count();
-        int missingCount = Math.max(TARGET_COUNT - current.size(), STRIPE_WIDTH - unownedCount);
+        int shortfallAtGuards = tunnels.listLinkedGuards().stream()
+                .filter(guard ->
+                        !guard.isSuspected() && Collections.frequency(failedGuards, guard) < MAX_GUARD_FAILURES)
+                .mapToInt(guard -> Math.max(
+                        0,
+                        TUNNELS_PER_GUARD
+                                - (int) current.stream()
+                                        .filter(tunnel -> tunnel.getGuard() == guard)
+                                        .count()))
+                .sum();
+        int missingCount =
+                Math.max(Math.max(TARGET_COUNT - current.size(), STRIPE_WIDTH - unownedCount), shortfallAtGuards);
         return hasTwoExitColors() ? missingCount : Math.max(missingCount, 1);
     }
 
@@ -160,19 +178,33 @@ final class TunnelPool implements Tunnel.Listener {
         List<Peer> guards = new ArrayList<>(tunnels.listLinkedGuards());
         guards.removeIf(Peer::isSuspected);
         Collections.shuffle(guards, host.random());
-        return guards.stream()
-                .min(Comparator.comparingLong(this::countFreeTunnels))
-                .orElse(null);
+        return guards.stream().min(Comparator.comparingInt(this::getGuardRank)).orElse(null);
     }
 
-    private long countFreeTunnels(Peer guard) {
+    private int getGuardRank(Peer guard) {
+        int penalty = Collections.frequency(failedGuards, guard) / MAX_GUARD_FAILURES * TARGET_COUNT;
         return Collections.frequency(buildingGuards, guard)
-                + active.stream()
-                        .filter(tunnel -> tunnel.getGuard() == guard
-                                && tunnel.isUsable()
-                                && tunnel.owner == null
-                                && !expired.contains(tunnel))
-                        .count();
+                + listFreeTunnels(guard).size()
+                + penalty;
+    }
+
+    private List<Tunnel> listFreeTunnels(Peer guard) {
+        return active.stream()
+                .filter(tunnel -> tunnel.getGuard() == guard
+                        && tunnel.isUsable()
+                        && tunnel.owner == null
+                        && !expired.contains(tunnel))
+                .toList();
+    }
+
+    /** Tunnels that were built while other guards were unavailable make way for tunnels through those. */
+    private void expireSurplus() {
+        for (Peer guard : tunnels.listLinkedGuards()) {
+            List<Tunnel> free = listFreeTunnels(guard);
+            if (free.size() > TUNNELS_PER_GUARD && countUsable() - expired.size() > TARGET_COUNT) {
+                expire(free.getFirst());
+            }
+        }
     }
 
     private void onBuilt(Peer guard, @Nullable Channel channel) {
@@ -180,15 +212,21 @@ final class TunnelPool implements Tunnel.Listener {
         maintainSoon();
         if (channel == null) {
             counters.increment(Counters.Event.TUNNEL_BUILD_FAILURES);
+            failedGuards.add(guard);
+            if (failedGuards.size() > REMEMBERED_FAILURE_COUNT) {
+                failedGuards.removeFirst();
+            }
             buildAfterNanos =
                     host.scheduler().getNanoTime() + backoff.nextDelay().toNanos();
             return;
         }
         counters.increment(Counters.Event.TUNNELS_BUILT);
+        failedGuards.removeIf(failed -> failed == guard || failed.isClosed());
         backoff.reset();
         buildAfterNanos = 0;
         Tunnel tunnel = new Tunnel(host.scheduler(), channel, INITIAL_FETCH_WINDOW, this);
         active.add(tunnel);
+        expireSurplus();
         scheduleExpiry(tunnel, MEAN_LIFETIME);
         // The handshake's duration includes waits at relays. The delay keeps the probe from revealing the stem length.
         host.scheduler().schedule(Alarm.addJitter(MEAN_FIRST_PROBE_DELAY, host.random()), tunnel::probe);
@@ -196,7 +234,10 @@ final class TunnelPool implements Tunnel.Listener {
     }
 
     private void scheduleExpiry(Tunnel tunnel, Duration meanLifetime) {
-        host.scheduler().schedule(Alarm.addJitter(meanLifetime, host.random()), () -> expire(tunnel));
+        host.scheduler().schedule(Alarm.addJitter(meanLifetime, host.random()), () -> {
+            failedGuards.clear();
+            expire(tunnel);
+        });
     }
 
     private void expire(Tunnel tunnel) {

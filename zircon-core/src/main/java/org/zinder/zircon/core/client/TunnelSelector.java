@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the tunnel in which a task is expected to finish first. */
 final class TunnelSelector {
-    /** A file uses at most this many tunnels for its bulk requests. */
-    private static final int MAX_OWNED_COUNT = 6;
+    /** A file uses at most this many tunnels for its bulk requests. Those built after it starts stay free. */
+    private static final int MAX_OWNED_COUNT = 8;
 
     /** The time that a full window needs to drain. */
     private static final double WINDOW_NANOS = 900e6;

@@ -10,12 +10,16 @@ final class Window {
     /** A relay buffers at most this many chunks for one tunnel. */
     private static final double MAX_SIZE = 88;
 
+    /** The growth per answer before the first late one, and after it. */
+    private static final double INITIAL_INCREASE = 1;
+
     private static final double INCREASE = 0.4;
     private static final double DECREASE = 0.4;
     private static final double LATENCY_SMOOTHING = 0.25;
 
     private double size;
     private int inFlightCount;
+    private boolean congested;
     private double recentLatencyNanos;
 
     Window(double initialSize) {
@@ -58,11 +62,12 @@ final class Window {
         if (latencyNanos > targetNanos) {
             recordCongestion();
         } else if (inFlightCount >= size / 2) {
-            size = Math.min(MAX_SIZE, size + INCREASE);
+            size = Math.min(MAX_SIZE, size + (congested ? INCREASE : INITIAL_INCREASE));
         }
     }
 
     void recordCongestion() {
+        congested = true;
         size = Math.max(MIN_SIZE, size - DECREASE);
     }
 }

@@ -10,7 +10,9 @@ import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
@@ -26,8 +28,15 @@ final class NetworkSize {
     private static final double MIN_LOCAL_SHARE = 0.3;
 
     private static final Duration PEAK_HALF_LIFE = Duration.ofHours(12);
-    private static final int DENSITY_RANK = 12;
-    private static final double ADVERTISED_CHANGE = 1.2;
+
+    /** One less than the ring links per color and side, so that one lost neighbor barely moves the estimate. */
+    private static final int DENSITY_RANK = RingView.NEIGHBORS_PER_COLOR_AND_SIDE - 1;
+
+    /** A change by the first factor is advertised at once, and one by the second after a quiet interval. */
+    private static final double URGENT_CHANGE = 1.2;
+
+    private static final double ROUTINE_CHANGE = 1.08;
+    private static final Duration QUIET_INTERVAL = Duration.ofSeconds(30);
 
     /** Ring neighbors share their estimation error, so distant peers are used alone when there are this many. */
     private static final int MIN_DISTANT_SAMPLE_COUNT = 8;
@@ -55,6 +64,7 @@ final class NetworkSize {
     private int advertisedEstimate;
     private int advertisedPeak;
     private int advertisedUplink;
+    private long advertisedAtNanos;
 
     NetworkSize(Host host, PeerTable peers, int savedPeak, Runnable changeListener) {
         this.scheduler = host.scheduler();
@@ -89,15 +99,26 @@ final class NetworkSize {
     /** {@code current} is in clockwise order from this node. */
     void setNeighbors(List<Peer> current) {
         neighbors = current;
-        if (current.size() < 2 * DENSITY_RANK) {
-            localEstimate = current.size() + 1;
-        } else {
-            double span = Locations.getClockwiseFraction(
-                    current.get(current.size() - DENSITY_RANK).getMember().getLocation(),
-                    current.get(DENSITY_RANK - 1).getMember().getLocation());
-            localEstimate = (int) Math.round((2 * DENSITY_RANK - 1) / span);
-        }
+        localEstimate = estimateFromDensity(current);
         updateAlarm.runWithin(UPDATE_DELAY);
+    }
+
+    /** Divides the gaps between the nearest nodes of each color by the arcs that they span, or counts a tiny ring. */
+    private static int estimateFromDensity(List<Peer> neighbors) {
+        double spanSum = 0;
+        for (Color color : Color.ALL) {
+            long[] locations = neighbors.stream()
+                    .map(Peer::getMember)
+                    .filter(member -> member.color() == color)
+                    .mapToLong(Member::getLocation)
+                    .toArray();
+            if (locations.length < 2 * DENSITY_RANK) {
+                return neighbors.size() + 1;
+            }
+            spanSum += Locations.getClockwiseFraction(
+                    locations[locations.length - DENSITY_RANK], locations[DENSITY_RANK - 1]);
+        }
+        return (int) Math.round(Color.COUNT * (2 * DENSITY_RANK * Color.COUNT - 1) / spanSum);
     }
 
     private void update() {
@@ -143,9 +164,13 @@ final class NetworkSize {
     private void advertiseChanges() {
         int ownEstimate = peers.isOnRing() ? localEstimate : 0;
         int uplink = transport.getUplinkBytesPerSecond();
-        if (differs(ownEstimate, advertisedEstimate)
-                || differs(getPeak(), advertisedPeak)
-                || differs(uplink, advertisedUplink)) {
+        double change = Math.max(getRatio(ownEstimate, advertisedEstimate), getRatio(getPeak(), advertisedPeak));
+        boolean quiet = scheduler.getNanoTime() - advertisedAtNanos >= QUIET_INTERVAL.toNanos();
+        if (change > ROUTINE_CHANGE && !quiet) {
+            updateAlarm.runWithin(QUIET_INTERVAL);
+        }
+        if (change > (quiet ? ROUTINE_CHANGE : URGENT_CHANGE) || getRatio(uplink, advertisedUplink) > URGENT_CHANGE) {
+            advertisedAtNanos = scheduler.getNanoTime();
             advertisedEstimate = ownEstimate;
             advertisedPeak = getPeak();
             advertisedUplink = uplink;
@@ -153,8 +178,8 @@ final class NetworkSize {
         }
     }
 
-    private static boolean differs(int first, int second) {
-        return Math.max(first, second) > ADVERTISED_CHANGE * Math.min(first, second);
+    private static double getRatio(int first, int second) {
+        return Math.max(first, second) / Math.max(0.5, Math.min(first, second));
     }
 
     /** The lower median, or 0 without values. */
