@@ -59,6 +59,9 @@ public final class ZirconCommand {
     private static SequencedMap<String, Class<?>> listSubcommands() {
         SequencedMap<String, Class<?>> subcommands = new LinkedHashMap<>();
         // Reading and publishing.
+        subcommands.put("get", GetCommand.class);
+        subcommands.put("put", PutCommand.class);
+        subcommands.put("check", CheckCommand.class);
 
         // Running a node or a network.
         subcommands.put("node", NodeCommand.class);

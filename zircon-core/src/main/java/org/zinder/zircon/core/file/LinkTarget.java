@@ -41,7 +41,8 @@ public record LinkTarget(FileLink link, String path) {
     /** Drops all but letters and digits. The checksum decides whether what remains is the original id. */
     private static String extractId(String text) {
         StringBuilder id = new StringBuilder();
-        for (char character : text.toCharArray()) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
             if (character < 128 && Character.isLetterOrDigit(character)) {
                 id.append(character);
             }
@@ -56,8 +57,8 @@ public record LinkTarget(FileLink link, String path) {
     /** A name may end in punctuation, so only a delimiter that was opened before the link ends the path. */
     private static String extractPath(String text, String leadingText) {
         String path = text;
-        for (char character : leadingText.toCharArray()) {
-            int delimiterIndex = OPENING_DELIMITERS.indexOf(character);
+        for (int index = 0; index < leadingText.length(); index++) {
+            int delimiterIndex = OPENING_DELIMITERS.indexOf(leadingText.charAt(index));
             int end = delimiterIndex < 0 ? -1 : path.lastIndexOf(CLOSING_DELIMITERS.charAt(delimiterIndex));
             path = end < 0 ? path : path.substring(0, end);
         }

@@ -22,7 +22,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 final class CallerThreadSession implements ChunkSession {
     private final ChunkNetwork.Session session;
     private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
-    private final Set<CompletableFuture<?>> pendingRequests = new HashSet<>();
+    private final Set<Request> pendingRequests = new HashSet<>();
 
     CallerThreadSession(ChunkNetwork.Session session) {
         this.session = session;
@@ -46,7 +46,7 @@ final class CallerThreadSession implements ChunkSession {
     /** Cancels this transfer's requests. The underlying session may serve other transfers and stays open. */
     @Override
     public void close() {
-        List.copyOf(pendingRequests).forEach(this::cancelRequest);
+        List.copyOf(pendingRequests).forEach(Request::cancel);
         callbacks.clear();
     }
 
@@ -62,19 +62,29 @@ final class CallerThreadSession implements ChunkSession {
         }
     }
 
-    private <T> Cancellable register(CompletableFuture<T> request, T failureResult, Consumer<T> callback) {
+    private <T> Cancellable register(CompletableFuture<T> future, T failureResult, Consumer<T> callback) {
+        Request request = new Request(future);
         pendingRequests.add(request);
-        var _ = request.whenComplete((result, error) -> callbacks.add(() -> {
+        var _ = future.whenComplete((result, error) -> callbacks.add(() -> {
             if (pendingRequests.remove(request)) {
                 callback.accept(error == null ? result : failureResult);
             }
         }));
-        return () -> cancelRequest(request);
+        return request;
     }
 
-    private void cancelRequest(CompletableFuture<?> request) {
-        if (pendingRequests.remove(request)) {
-            request.cancel(false);
+    private final class Request implements Cancellable {
+        private final CompletableFuture<?> future;
+
+        Request(CompletableFuture<?> future) {
+            this.future = future;
+        }
+
+        @Override
+        public void cancel() {
+            if (pendingRequests.remove(this)) {
+                future.cancel(false);
+            }
         }
     }
 }

@@ -79,6 +79,16 @@ public final class Publication implements AutoCloseable {
         return entries;
     }
 
+    /** Streams all entries whose full paths start with {@code prefix}, in order and in bounded memory. */
+    public void forEachEntry(String prefix, Consumer<FileEntry> action) throws IOException {
+        if (isDirectory()) {
+            EntryCursor cursor = new EntryCursor(content, prefix, "", Integer.MAX_VALUE);
+            for (FileEntry entry = cursor.readEntry(); entry != null; entry = cursor.readEntry()) {
+                action.accept(entry);
+            }
+        }
+    }
+
     /** Streams {@code length} bytes from {@code offset} of {@code file}. The stream belongs to one thread. */
     public InputStream openRange(FileEntry file, long offset, long length) throws IOException {
         Objects.checkFromIndexSize(offset, length, file.sizeBytes());

@@ -1,0 +1,47 @@
+package org.zinder.zircon.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.node.client.ZirconClient;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A command that reads a link, through the local node or through one that it starts itself. */
+abstract class ReadCommand extends TransferCommand {
+    @Parameters(
+            paramLabel = "LINK",
+            arity = "1..*",
+            hideParamSyntax = true,
+            description = "zircon://ID, or zircon://ID/PATH inside a directory. '-' reads it from stdin, which keeps it"
+                    + " out of the shell's history and the process list.")
+    String[] linkArguments = {};
+
+    @Option(
+            names = "--invite",
+            paramLabel = "FILE",
+            description = "Join with this reader invite for this command only, instead of using a running node. With"
+                    + " --data-dir the guards are kept there for the next command; otherwise nothing is kept.")
+    @Nullable
+    Path inviteFile;
+
+    final ZirconClient connect() throws IOException, InterruptedException {
+        if (inviteFile == null
+                || (dataDirectory.path != null && dataDirectory.findEndpoint().isPresent())) {
+            return new ZirconClient(dataDirectory.requireEndpoint());
+        }
+        return new ZirconClient(EmbeddedNode.start(inviteFile, dataDirectory.path));
+    }
+
+    /** A link that was wrapped and pasted without quotes arrives as several arguments. */
+    final LinkTarget parseTarget() throws IOException {
+        String text = String.join(" ", linkArguments);
+        return LinkTarget.parse(
+                text.equals(STANDARD_STREAM)
+                        ? new String(System.in.readNBytes(LinkTarget.MAX_TEXT_LENGTH + 1), UTF_8)
+                        : text);
+    }
+}

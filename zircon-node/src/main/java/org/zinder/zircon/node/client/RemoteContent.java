@@ -1,0 +1,18 @@
+package org.zinder.zircon.node.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.zinder.zircon.core.file.ContentKind;
+
+/**
+ * An open response for a file, or for a directory in its packed form.
+ *
+ * @param sizeBytes the size of the whole content, also when {@code body} is a range of it
+ * @param body throws {@link java.io.EOFException} if the node aborts it, so it never ends early without an error
+ */
+public record RemoteContent(ContentKind kind, String name, long sizeBytes, InputStream body) implements AutoCloseable {
+    @Override
+    public void close() throws IOException {
+        body.close();
+    }
+}

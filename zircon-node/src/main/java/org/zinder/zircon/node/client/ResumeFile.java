@@ -1,0 +1,43 @@
+package org.zinder.zircon.node.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/** The resume token of one unfinished upload. It holds the file key, but no name, link or content. */
+final class ResumeFile {
+    private final Path directory;
+    private final Path path;
+
+    /** The name depends on the node's API token, because chunks that are saved in one network are not in another. */
+    ResumeFile(Path directory, ApiEndpoint endpoint, Path source) {
+        this.directory = directory;
+        path = directory.resolve(LocalFiles.computeHashName(endpoint.token(), source.toString()));
+    }
+
+    @Nullable
+    String readToken() throws IOException {
+        try {
+            return Files.readString(path).strip();
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    void writeToken(String token) throws IOException {
+        PrivateFiles.createDirectories(directory);
+        PrivateFiles.replace(path, token.getBytes(US_ASCII));
+    }
+
+    void delete() throws IOException {
+        if (Files.exists(path)) {
+            Files.delete(path);
+        }
+    }
+}

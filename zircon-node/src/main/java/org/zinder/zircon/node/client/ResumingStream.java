@@ -1,0 +1,104 @@
+package org.zinder.zircon.node.client;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.node.transfer.TransferException;
+
+/** Reads remote content, and requests the rest again whenever the node aborts the response. */
+final class ResumingStream implements AutoCloseable {
+    private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 4;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final int BUFFER_BYTES = 131_072;
+
+    private final ZirconClient client;
+    private final LinkTarget target;
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private RemoteContent content;
+    private long offset;
+    private long endOffset;
+
+    ResumingStream(ZirconClient client, LinkTarget target, long offset) throws IOException {
+        this.client = client;
+        this.target = target;
+        this.offset = offset;
+        content = client.open(target, offset, ZirconClient.TO_END);
+        endOffset = content.sizeBytes();
+    }
+
+    RemoteContent getContent() {
+        return content;
+    }
+
+    /** Continues with another non-empty range. */
+    void seekRange(long newOffset, long newEndOffset) throws IOException {
+        if (newOffset != offset || newEndOffset != endOffset) {
+            offset = newOffset;
+            endOffset = newEndOffset;
+            reopen();
+        }
+    }
+
+    byte[] readBytes(int length) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        copyTo(bytes, length, _ -> {});
+        return bytes.toByteArray();
+    }
+
+    /** Copies {@code length} bytes, or fewer at the end of the range, and reports each new offset. */
+    void copyTo(OutputStream output, long length, LongConsumer onOffset) throws IOException {
+        long copyEndOffset = Math.min(endOffset, offset + length);
+        while (offset < copyEndOffset) {
+            int count = readWithRetries((int) Math.min(buffer.length, copyEndOffset - offset));
+            output.write(buffer, 0, count);
+            offset += count;
+            onOffset.accept(offset);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        content.close();
+    }
+
+    private int readWithRetries(int length) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return content.body().read(buffer, 0, length);
+            } catch (IOException aborted) {
+                if (attemptCount == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
+                    throw new TransferException(
+                            TransferException.Reason.RETRY_LATER,
+                            "the download made no progress in " + attemptCount + " attempts");
+                }
+                reopenAfterDelay(RETRY_DELAY.multipliedBy(attemptCount - 1L));
+            }
+        }
+    }
+
+    private void reopenAfterDelay(Duration delay) throws IOException {
+        try {
+            Thread.sleep(delay);
+            reopen();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the download was interrupted");
+        } catch (TransferException e) {
+            // After retry-later the aborted body stays current, so the next read fails and counts as an attempt.
+            if (e.getReason() != TransferException.Reason.RETRY_LATER) {
+                throw e;
+            }
+        }
+    }
+
+    /** The old request ends after the new one starts, so the node does not fetch the root again. */
+    private void reopen() throws IOException {
+        RemoteContent previous = content;
+        content = client.open(target, offset, endOffset - offset);
+        previous.close();
+    }
+}

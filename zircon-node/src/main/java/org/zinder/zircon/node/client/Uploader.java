@@ -1,0 +1,96 @@
+package org.zinder.zircon.node.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.node.transfer.TransferException;
+import org.zinder.zircon.node.transfer.UploadProgress;
+
+/** Publishes files and directories. Repeating an interrupted upload inserts only what is missing. */
+public final class Uploader {
+    private final ZirconClient client;
+    private final Path stateDirectory;
+    private final ProgressListener listener;
+
+    /** Resume tokens of unfinished uploads are kept in {@code stateDirectory}. */
+    public Uploader(ZirconClient client, Path stateDirectory, ProgressListener listener) {
+        this.client = client;
+        this.stateDirectory = stateDirectory;
+        this.listener = listener;
+    }
+
+    /** {@code zircon-uploads} in the user's state directory, which is outside every node's data directory. */
+    public static Path getDefaultStateDirectory() {
+        String stateHome = Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), "");
+        String home = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
+        return (stateHome.isEmpty() ? Path.of(home, ".local", "state") : Path.of(stateHome)).resolve("zircon-uploads");
+    }
+
+    /** Publishes a stream, which cannot be resumed. */
+    public FileLink upload(Metadata metadata, InputStream content) throws IOException {
+        try (UploadMonitor monitor = new UploadMonitor(
+                client, progress -> listener.onProgress(progress.savedBytes(), ProgressListener.UNKNOWN_TOTAL))) {
+            return client.publish(metadata, content, monitor.getUploadId(), null);
+        }
+    }
+
+    /** Publishes {@code source}. It retries as long as each attempt saves more chunks. */
+    public FileLink upload(LocalSource source) throws IOException {
+        ResumeFile resumeFile = new ResumeFile(stateDirectory, client.getEndpoint(), source.getRoot());
+        while (true) {
+            Attempt attempt = new Attempt(source, resumeFile);
+            try {
+                FileLink link = attempt.publish();
+                resumeFile.delete();
+                return link;
+            } catch (TransferException e) {
+                if (e.getReason() == TransferException.Reason.CONTENT_CHANGED && attempt.initialToken != null) {
+                    resumeFile.delete();
+                } else if (e.getReason() != TransferException.Reason.RETRY_LATER || !attempt.advanced) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private final class Attempt {
+        private final LocalSource source;
+        private final ResumeFile resumeFile;
+        private final long totalBytes;
+        private final @Nullable String initialToken;
+        private volatile @Nullable String storedToken;
+        private volatile boolean advanced;
+
+        Attempt(LocalSource source, ResumeFile resumeFile) throws IOException {
+            this.source = source;
+            this.resumeFile = resumeFile;
+            totalBytes = source.getContentSizeBytes();
+            initialToken = resumeFile.readToken();
+            storedToken = initialToken;
+        }
+
+        FileLink publish() throws IOException {
+            try (InputStream content = source.openContent();
+                    UploadMonitor monitor = new UploadMonitor(client, this::recordProgress)) {
+                return client.publish(source.getMetadata(), content, monitor.getUploadId(), initialToken);
+            } catch (IllegalArgumentException e) {
+                // The node refused the request, perhaps for a damaged token, which must not block the next upload.
+                resumeFile.delete();
+                throw e;
+            }
+        }
+
+        private void recordProgress(UploadProgress progress) throws IOException {
+            listener.onProgress(progress.savedBytes(), totalBytes);
+            if (progress.savedBytes() > 0 && !progress.resumeToken().equals(storedToken)) {
+                resumeFile.writeToken(progress.resumeToken());
+                storedToken = progress.resumeToken();
+                advanced = true;
+            }
+        }
+    }
+}

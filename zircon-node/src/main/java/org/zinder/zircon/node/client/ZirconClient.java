@@ -1,0 +1,170 @@
+package org.zinder.zircon.node.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.ContentKind;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.runtime.StatusReport;
+import org.zinder.zircon.node.transfer.FileHealth;
+import org.zinder.zircon.node.transfer.HealthSummary;
+import org.zinder.zircon.node.transfer.TransferException;
+import org.zinder.zircon.node.transfer.UploadProgress;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * One blocking method per request of the HTTP API, without retries. Thread-safe. An answer of the network, such as not
+ * found, is a {@link TransferException}; a failed connection to the node is a plain {@link IOException}. {@link
+ * Downloader} and {@link Uploader} add retries and resumption.
+ */
+public final class ZirconClient {
+    /** A range length that extends to the end of the content. */
+    public static final long TO_END = -1;
+
+    private final ApiEndpoint endpoint;
+
+    public ZirconClient(ApiEndpoint endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    public ApiEndpoint getEndpoint() {
+        return endpoint;
+    }
+
+    public StatusReport getStatus() throws IOException {
+        return JsonMapper.shared().treeToValue(createGet("/v1/status").receiveJson(), StatusReport.class);
+    }
+
+    /** Posts {@code body} as JSON to an endpoint that has no method here. */
+    public <T> T postJson(String path, Object body, Class<T> responseType) throws IOException {
+        ApiRequest request = new ApiRequest(endpoint, "POST", path);
+        request.setHeader("Content-Type", "application/json");
+        request.sendBody(new ByteArrayInputStream(JsonMapper.shared().writeValueAsBytes(body)));
+        return JsonMapper.shared().treeToValue(request.receiveJson(), responseType);
+    }
+
+    /** Returns once the {@link Chunk#SIZE_BYTES} bytes are saved. */
+    public ChunkKey putChunk(byte[] bytes) throws IOException {
+        ApiRequest request = new ApiRequest(endpoint, "PUT", "/v1/chunks");
+        request.sendBody(new ByteArrayInputStream(bytes));
+        return ChunkKey.parseHex(request.receiveJson().path("key").asString());
+    }
+
+    public byte[] getChunk(ChunkKey key) throws IOException {
+        byte[] bytes = createGet("/v1/chunks/" + key.toHex()).receiveBytes();
+        if (bytes.length != Chunk.SIZE_BYTES || !Chunk.of(bytes).getKey().equals(key)) {
+            throw new IOException("the node returned " + bytes.length + " bytes that do not match the key");
+        }
+        return bytes;
+    }
+
+    /** Reads {@code content} to its end, and returns the link once it is saved. The node derives the media type. */
+    public FileLink publish(Metadata metadata, InputStream content) throws IOException {
+        return publish(metadata, content, null, null);
+    }
+
+    /** See {@link org.zinder.zircon.node.transfer.FileService#publish(Metadata, InputStream, String, String)}. */
+    public FileLink publish(
+            Metadata metadata, InputStream content, @Nullable String uploadId, @Nullable String resumeToken)
+            throws IOException {
+        ApiRequest request = new ApiRequest(
+                endpoint,
+                "POST",
+                "/v1/files?name=" + encodeComponent(metadata.name())
+                        + (metadata.kind() == ContentKind.DIRECTORY ? "&kind=directory" : "")
+                        + (uploadId == null ? "" : "&upload=" + encodeComponent(uploadId)));
+        if (resumeToken != null) {
+            request.setHeader("Zircon-Resume-Token", resumeToken);
+        }
+        request.sendBody(content);
+        return FileLink.parse(request.receiveJson().path("link").asString());
+    }
+
+    /** The progress of the upload, or empty if it has not started or has ended. */
+    public Optional<UploadProgress> getUploadProgress(String uploadId) throws IOException {
+        try {
+            JsonNode json =
+                    createGet("/v1/uploads/" + encodeComponent(uploadId)).receiveJson();
+            return Optional.of(new UploadProgress(
+                    json.path("savedBytes").asLong(), json.path("resumeToken").asString()));
+        } catch (TransferException e) {
+            if (e.getReason() == TransferException.Reason.NOT_FOUND) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    public RemoteContent open(LinkTarget target) throws IOException {
+        return open(target, 0, TO_END);
+    }
+
+    /** Opens a range. If {@code target} is a directory or a subdirectory, the content is the whole packed directory. */
+    public RemoteContent open(LinkTarget target, long offset, long length) throws IOException {
+        if (offset < 0 || (length <= 0 && length != TO_END)) {
+            throw new IllegalArgumentException("invalid range: offset " + offset + ", length " + length);
+        }
+        ApiRequest request = createGet("/v1/files/" + encodeTarget(target) + "?raw=true");
+        boolean isRange = offset > 0 || length != TO_END;
+        if (isRange) {
+            request.setHeader("Range", "bytes=" + offset + "-" + (length == TO_END ? "" : offset + length - 1));
+        }
+        InputStream body = new ResponseStream(request);
+        String size = request.getHeader(isRange ? "Content-Range" : "Content-Length");
+        return new RemoteContent(
+                request.getHeader("Zircon-Kind").equals("directory") ? ContentKind.DIRECTORY : ContentKind.FILE,
+                URLDecoder.decode(request.getHeader("Zircon-Name"), UTF_8),
+                Long.parseLong(size.substring(size.indexOf('/') + 1)),
+                body);
+    }
+
+    /** Counts the replicas of every chunk, and reports each file to {@code onFile} in the order of their paths. */
+    public HealthSummary check(LinkTarget target, Consumer<FileHealth> onFile) throws IOException {
+        InputStream body = createGet("/v1/checks/" + encodeTarget(target)).receiveBody();
+        try (BufferedReader lines = new BufferedReader(new InputStreamReader(body, UTF_8))) {
+            for (String line = readCheckLine(lines); ; line = readCheckLine(lines)) {
+                JsonNode json = JsonMapper.shared().readTree(line);
+                if (json.has("summary")) {
+                    return JsonMapper.shared().treeToValue(json.path("summary"), HealthSummary.class);
+                }
+                onFile.accept(JsonMapper.shared().treeToValue(json.path("file"), FileHealth.class));
+            }
+        }
+    }
+
+    private static String readCheckLine(BufferedReader lines) throws IOException {
+        try {
+            return Optional.ofNullable(lines.readLine()).orElseThrow(IOException::new);
+        } catch (IOException e) {
+            throw new TransferException(TransferException.Reason.RETRY_LATER, "the node aborted the check");
+        }
+    }
+
+    private ApiRequest createGet(String pathAndQuery) throws IOException {
+        return new ApiRequest(endpoint, "GET", pathAndQuery);
+    }
+
+    private static String encodeTarget(LinkTarget target) {
+        String path = encodeComponent(target.path()).replace("%2F", "/");
+        return path.isEmpty() ? target.link().getId() : target.link().getId() + "/" + path;
+    }
+
+    private static String encodeComponent(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+}
