@@ -50,6 +50,11 @@ final class ReachabilityCheck {
         this.backoff = new Backoff(Duration.ofMillis(400), Duration.ofMinutes(10), host.random());
     }
 
+    /** Whether this node is a reader, or a volunteer that a test has found unreachable. */
+    boolean isKnownOffRing() {
+        return !peers.isOnRing() && (peers.getSelf().role() == Role.READER || verifiedAddress != null);
+    }
+
     void onPeerChanged(Peer peer) {
         if (peers.getSelf().role() == Role.READER || peer.isClosed()) {
             return;

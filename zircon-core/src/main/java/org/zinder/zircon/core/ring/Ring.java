@@ -85,6 +85,11 @@ public final class Ring implements RingView {
         }
     }
 
+    /** Whether this node stays off the ring, as opposed to being on it or still testing its reachability. */
+    public boolean isKnownOffRing() {
+        return reachabilityCheck.isKnownOffRing();
+    }
+
     public int getNetworkSizePeak() {
         return networkSize.getPeak();
     }
