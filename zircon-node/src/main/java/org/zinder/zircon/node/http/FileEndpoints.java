@@ -66,9 +66,9 @@ final class FileEndpoints {
             }
             JsonLines lines = new JsonLines(exchange);
             if (!exchange.isHead()) {
-                publication
-                        .listEntries(EntryPaths.toPrefix(target.path()), "", Integer.MAX_VALUE - 1)
-                        .forEach(entry -> lines.writeLine(new EntryLine(entry.path(), entry.sizeBytes())));
+                publication.forEachEntry(
+                        EntryPaths.toPrefix(target.path()),
+                        entry -> lines.writeLine(new EntryLine(entry.path(), entry.sizeBytes())));
             }
             lines.flush();
         }

@@ -30,8 +30,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     /** How long a client may send or accept nothing. A paused player reconnects with a Range header. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
-    /** How long input is discarded after the last response, so that a TCP reset does not destroy that response. */
-    private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(5);
+    /**
+     * How long input is discarded after the last response, so that a TCP reset does not destroy that response. Some
+     * clients read it only after they have written a whole refused upload.
+     */
+    private static final Duration LINGER_TIMEOUT = Duration.ofMinutes(30);
 
     private final SocketChannel channel;
     private final Handler handler;
@@ -116,7 +119,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         var _ = channel.shutdownOutput();
         long deadlineNanos = System.nanoTime() + LINGER_TIMEOUT.toNanos();
         while (System.nanoTime() - deadlineNanos < 0) {
-            takePart(LINGER_TIMEOUT);
+            takePart(IDLE_TIMEOUT);
         }
     }
 

@@ -20,11 +20,14 @@ function showSection(name) {
   getElement("navigation").hidden = name === "sign-in";
 }
 
+function closeCollection() {
+  collection?.close();
+  collection = null;
+}
+
 function showSignIn(reason) {
   statusController.abort();
   routesById.clear();
-  collection?.close();
-  collection = null;
   showRoute(undefined);
   getElement("sign-in-reason").textContent = reason;
   showSection("sign-in");
@@ -45,7 +48,11 @@ async function showRoute(route) {
   const content = getElement("content");
   getElement("welcome").hidden = route !== undefined;
   getElement("link").value = route?.link ?? "";
-  if (route === undefined) return content.replaceChildren();
+  if (route === undefined) {
+    closeCollection();
+    content.replaceChildren();
+    return;
+  }
   content.replaceChildren(createNotice("", "Fetching through anonymous tunnels…"));
   try {
     const view = await createView(route, signal);
@@ -63,8 +70,8 @@ async function createView({ link, path }, signal) {
   if (collection?.link === link && collection.hasDirectory(path)) return collection.showDirectory(path);
   const file = await createTicket(link, path, signal);
   const openPath = (target) => navigate({ link: file.link, path: target });
+  if (file.directory || file.link !== collection?.link) closeCollection();
   if (!file.directory) return createFileView(file, openPath, signal);
-  collection?.close();
   collection = new Collection(file, openPath);
   return collection.showDirectory(file.path);
 }

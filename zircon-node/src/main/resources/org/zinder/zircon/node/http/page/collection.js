@@ -1,12 +1,13 @@
 // Lists and filters a collection while its entries stream in. Only the visible rows exist as elements.
 
-import { request } from "./api.js";
+import { request, sleep } from "./api.js";
 import { createElement, createNotice, formatBytes, formatCount } from "./dom.js";
 
 const ROW_HEIGHT_PX = 44;
 const EXTRA_ROW_COUNT = 10;
 /** Browsers cap an element's height at about 17 million pixels. The filter reaches the rows beyond. */
 const MAX_ROW_COUNT = 300_000;
+const RENEW_INTERVAL_MILLIS = 5000;
 const REFRESH_INTERVAL_MILLIS = 300;
 
 /** Makes matching ignore case, accents and the Unicode normalization form. */
@@ -50,6 +51,7 @@ export class Collection {
       this.#scrollTop = this.#list.scrollTop;
       this.#renderRows();
     };
+    this.#renewTicket();
     this.#loadEntries().catch(() => {
       this.#failed = true;
       this.#controls.append(createNotice("error", "The list is incomplete. Open the link again to retry."));
@@ -57,6 +59,15 @@ export class Collection {
       this.#loading = false;
       this.#refreshList();
     });
+  }
+
+  /** While its ticket is in use the node keeps the manifest, which saves two or three fetches for each opened file. */
+  async #renewTicket() {
+    const { signal } = this.#controller;
+    while (!signal.aborted) {
+      await sleep(RENEW_INTERVAL_MILLIS);
+      await request(`/v1/tickets/${this.#root.ticket}`, { signal }).catch(() => {});
+    }
   }
 
   close() {
@@ -146,12 +157,15 @@ export class Collection {
   }
 
   #createRow({ path, sizeBytes, fileCount }) {
-    const name = this.#directory === "" ? path : path.slice(this.#directory.length + 1);
+    const nameIndex = path.lastIndexOf("/") + 1;
+    const parent = path.slice(this.#directory === "" ? 0 : this.#directory.length + 1, nameIndex);
+    const label = createElement("span", { className: "name" },
+      createElement("bdi", {}, path.slice(nameIndex)), createElement("bdi", { className: "muted", dir: "ltr" }, parent));
     const kind = fileCount ? "dir" : (/\.(\w{1,4})$/.exec(path)?.[1] ?? "file");
     const details = fileCount ? formatCount(fileCount, "file") : formatBytes(sizeBytes);
-    return createElement("button", { className: "row", value: path, title: name, onclick: () => this.#openPath(path) },
+    return createElement("button", { className: "row", value: path, title: path, onclick: () => this.#openPath(path) },
       createElement("span", { className: "kind" }, kind),
-      createElement("bdi", {}, name),
+      label,
       createElement("span", { className: "muted" }, details));
   }
 }

@@ -7,6 +7,8 @@ import { createTicket, encodePath } from "./api.js";
 import { createElement, formatBytes } from "./dom.js";
 
 const MAX_DOCUMENT_BYTES = 16_000_000;
+/** The start of a long document is readable while the rest is still being laid out. */
+const NODES_PER_PAINT = 2000;
 
 const ALLOWED_ELEMENTS = new Set(`a abbr address article aside b bdi bdo big blockquote br caption center cite code col
   colgroup dd del details dfn div dl dt em figcaption figure font footer h1 h2 h3 h4 h5 h6 header hr i img ins kbd li
@@ -30,7 +32,12 @@ export async function showHtml(viewer, file, { openPath, signal }) {
     frame.onload = resolve;
     viewer.append(frame);
   });
-  new DocumentCopier(frame.contentDocument, file, collection, openPath).copyDocument(source);
+  let nodeCount = 0;
+  for (const _ of new DocumentCopier(frame.contentDocument, file, collection, openPath).copyDocument(source)) {
+    if (++nodeCount % NODES_PER_PAINT !== 0) continue;
+    await new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
+    signal.throwIfAborted();
+  }
 }
 
 /** XMLHttpRequest applies the charset that the file declares, and its document loads and runs nothing. */
@@ -61,32 +68,32 @@ class DocumentCopier {
     this.#openPath = openPath;
   }
 
-  copyDocument(source) {
+  /** Yields after each node, so that the caller can let the browser paint. */
+  *copyDocument(source) {
     copyAttributes(source.documentElement, this.#target.documentElement);
     copyAttributes(source.body, this.#target.body);
-    const fragment = this.#target.createDocumentFragment();
-    this.#copyChildren(source.documentElement, fragment);
-    this.#target.body.append(fragment);
+    yield* this.#copyChildren(source.documentElement, this.#target.body);
   }
 
-  #copyChildren(source, parent) {
+  *#copyChildren(source, parent) {
     for (const node of readProperty(Node, source, "childNodes")) {
       if (node instanceof Text) parent.append(node.data);
-      else if (node instanceof Element) this.#copyElement(node, parent);
+      else if (node instanceof Element) yield* this.#copyElement(node, parent);
+      yield;
     }
   }
 
-  #copyElement(source, parent) {
+  *#copyElement(source, parent) {
     const tag = readProperty(Element, source, "localName");
     if (DROPPED_ELEMENTS.has(tag)) return;
     if (tag === "link") return this.#copyStyleSheetLink(source, parent);
-    if (!ALLOWED_ELEMENTS.has(tag)) return this.#copyChildren(source, parent);
+    if (!ALLOWED_ELEMENTS.has(tag)) return yield* this.#copyChildren(source, parent);
     const copy = this.#target.createElement(tag);
     copyAttributes(source, copy);
     if (tag === "img") this.#copyImageSource(source.getAttribute("src") ?? "", copy);
     if (tag === "a" && source.hasAttribute("href")) this.#copyHyperlink(source.getAttribute("href"), copy);
-    this.#copyChildren(source, copy);
     parent.append(copy);
+    yield* this.#copyChildren(source, copy);
   }
 
   #copyStyleSheetLink(source, parent) {
@@ -111,9 +118,9 @@ class DocumentCopier {
       return;
     }
     const follow = () => {
-      const fragment = decodeURIComponent(url.hash.slice(1));
+      const id = CSS.escape(decodeURIComponent(url.hash.slice(1)));
       if (url.pathname !== this.#baseUrl.pathname) this.#openPath(decodeURIComponent(url.pathname.slice(1)));
-      else this.#target.querySelector(`[id="${CSS.escape(fragment)}"], [name="${CSS.escape(fragment)}"]`)?.scrollIntoView();
+      else this.#target.querySelector(`[id="${id}"], [name="${id}"]`)?.scrollIntoView();
     };
     Object.assign(anchor, { role: "link", tabIndex: 0 });
     anchor.addEventListener("click", follow);

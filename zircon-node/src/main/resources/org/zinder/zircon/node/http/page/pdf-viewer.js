@@ -5,6 +5,7 @@ import { createElement } from "./dom.js";
 
 const LIBRARY_URL = "/assets/pdfjs";
 const RANGE_BYTES = 512 * 1024;
+const MIN_PAGE_WIDTH_PX = 640;
 const MAX_CANVAS_PIXELS = 16_000_000;
 
 export async function showPdf(viewer, file, { reportError, signal }) {
@@ -29,8 +30,9 @@ export async function showPdf(viewer, file, { reportError, signal }) {
   const showPage = async (requestedNumber) => {
     const number = Math.min(Math.max(Math.trunc(requestedNumber) || 1, 1), pdf.numPages);
     pageInput.value = currentNumber = number;
-    const canvas = await renderPage(await pdf.getPage(number), viewer.clientWidth * devicePixelRatio);
-    if (number === currentNumber) pageContainer.replaceChildren(canvas);
+    const widthPixels = Math.max(viewer.clientWidth, MIN_PAGE_WIDTH_PX) * devicePixelRatio;
+    const page = await renderPage(library, await pdf.getPage(number), widthPixels);
+    if (number === currentNumber) pageContainer.replaceChildren(page);
   };
   const createStepButton = (label, step) =>
     createElement("button", { onclick: () => showPage(currentNumber + step).catch(reportError) }, label);
@@ -42,14 +44,17 @@ export async function showPdf(viewer, file, { reportError, signal }) {
   await showPage(1);
 }
 
-async function renderPage(page, widthPixels) {
+/** Returns the page's canvas under a layer of transparent text, which makes the text selectable. */
+async function renderPage(library, page, widthPixels) {
   const { width, height } = page.getViewport({ scale: 1 });
-  const scale = Math.min(Math.max(widthPixels, 1200) / width, Math.sqrt(MAX_CANVAS_PIXELS / (width * height)));
+  const scale = Math.min(widthPixels / width, Math.sqrt(MAX_CANVAS_PIXELS / (width * height)));
   const viewport = page.getViewport({ scale });
   const canvas = createElement("canvas", { width: viewport.width, height: viewport.height });
-  await page.render({ canvas, viewport }).promise;
-  // The canvas's fallback content is what a screen reader reads.
-  canvas.textContent = (await page.getTextContent()).items.map((item) => item.str).join(" ");
+  const container = createElement("div", { className: "text-layer" });
+  const updateTextScale = () => container.style.setProperty("--total-scale-factor", canvas.clientWidth / width);
+  new ResizeObserver(updateTextScale).observe(canvas);
+  const textLayer = new library.TextLayer({ textContentSource: page.streamTextContent(), container, viewport });
+  await Promise.all([page.render({ canvas, viewport }).promise, textLayer.render()]);
   page.cleanup();
-  return canvas;
+  return createElement("div", { className: "pdf-page" }, canvas, container);
 }
