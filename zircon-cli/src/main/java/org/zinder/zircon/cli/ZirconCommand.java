@@ -59,6 +59,7 @@ public final class ZirconCommand {
     private static SequencedMap<String, Class<?>> listSubcommands() {
         SequencedMap<String, Class<?>> subcommands = new LinkedHashMap<>();
         // Reading and publishing.
+        subcommands.put("open", OpenCommand.class);
         subcommands.put("get", GetCommand.class);
         subcommands.put("put", PutCommand.class);
         subcommands.put("check", CheckCommand.class);

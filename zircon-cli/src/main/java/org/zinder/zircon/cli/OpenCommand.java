@@ -1,0 +1,97 @@
+package org.zinder.zircon.cli;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.node.client.ZirconClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.PositionalParamSpec;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** {@code zircon open}. */
+@Command(
+        description = {
+            "Open the reader's web page in the browser, at LINK if one is given.",
+            "Prints a sign-in address that works once, within 5 minutes. With --invite it runs until Ctrl-C."
+        },
+        modelTransformer = OpenCommand.OptionalLink.class)
+final class OpenCommand extends ReadCommand {
+    @Option(names = "--no-browser", description = "Only print the address.")
+    boolean skipsBrowser;
+
+    @Option(
+            names = "--player",
+            description =
+                    "Print an expiring address of LINK's file for mpv, VLC, ffmpeg or curl, which needs no token.")
+    boolean printsTicket;
+
+    @Override
+    ExitCode runTransfer() throws IOException, InterruptedException {
+        if (printsTicket && linkArguments.length == 0) {
+            throw new CommandException(ExitCode.BAD_INPUT, "--player needs a LINK");
+        }
+        Map<String, String> request =
+                linkArguments.length == 0 ? Map.of() : Map.of("link", formatTarget(parseTarget()));
+        ZirconClient client = connect();
+        JsonNode response = client.postJson(printsTicket ? "/v1/tickets" : "/v1/sign-ins", request, JsonNode.class);
+        String url = client.getEndpoint()
+                .url()
+                .resolve(response.path("url").asString())
+                .toString();
+        if (printsJson) {
+            printJson(Map.of("url", url));
+        } else {
+            getOutput().println(url);
+        }
+        if (!printsTicket && !skipsBrowser) {
+            startBrowser(url);
+        }
+        if (inviteFile != null) {
+            spec.commandLine().getErr().println("The address works while this command runs. Press Ctrl-C to stop.");
+            new CountDownLatch(1).await();
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private static String formatTarget(LinkTarget target) {
+        return target.link().toUri() + (target.path().isEmpty() ? "" : "/" + target.path());
+    }
+
+    private void startBrowser(String url) {
+        String system = System.getProperty("os.name");
+        List<String> command = new ArrayList<>(
+                system.startsWith("Windows")
+                        ? List.of("rundll32", "url.dll,FileProtocolHandler")
+                        : List.of(system.startsWith("Mac") ? "open" : "xdg-open"));
+        command.add(url);
+        try {
+            new ProcessBuilder(command)
+                    .redirectOutput(Redirect.DISCARD)
+                    .redirectError(Redirect.DISCARD)
+                    .start();
+        } catch (IOException _) {
+            spec.commandLine()
+                    .getErr()
+                    .println("Could not run " + command.getFirst() + "; paste the address into a browser.");
+        }
+    }
+
+    /** Unlike the other read commands, this one works without a link and shows no progress. */
+    static final class OptionalLink implements IModelTransformer {
+        @Override
+        public CommandSpec transform(CommandSpec command) {
+            PositionalParamSpec link = command.positionalParameters().getFirst();
+            return command.remove(link)
+                    .remove(command.findOption("--no-progress"))
+                    .addPositional(
+                            link.toBuilder().arity("0..*").required(false).build());
+        }
+    }
+}
