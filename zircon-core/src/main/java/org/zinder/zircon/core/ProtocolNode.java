@@ -70,7 +70,7 @@ public final class ProtocolNode {
         this.router = new Router(host, peers, this::getNetworkSize, settings, wiring, counters);
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
         this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizePeak, this::onRingChanged);
-        this.storage = new Storage(host, settings, ring);
+        this.storage = new Storage(host, settings, ring, router::routeFromExit, counters);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, wiring);
         this.client = new Client(host, tunnels, self.color(), settings.replicaCount(), counters);
     }

@@ -10,14 +10,19 @@ import org.zinder.zircon.core.model.Member;
  * @param replicaCount k, the number of durable copies of each chunk; a multiple of {@link Color#COUNT}
  * @param pathCacheBytes the memory for chunks that passed through this node as a greedy hop
  */
-public record NodeSettings(Member self, List<InetSocketAddress> seeds, int replicaCount, long pathCacheBytes) {
+public record NodeSettings(
+        Member self, List<InetSocketAddress> seeds, int replicaCount, long pathCacheBytes, RepairPolicy repairPolicy) {
     public static final long DEFAULT_PATH_CACHE_BYTES = 8 * 1024 * 1024;
 
     public NodeSettings(Member self, List<InetSocketAddress> seeds, int replicaCount) {
-        this(self, seeds, replicaCount, DEFAULT_PATH_CACHE_BYTES);
+        this(self, seeds, replicaCount, DEFAULT_PATH_CACHE_BYTES, RepairPolicy.LAZY);
     }
 
     public NodeSettings withPathCacheBytes(long sizeBytes) {
-        return new NodeSettings(self, seeds, replicaCount, sizeBytes);
+        return new NodeSettings(self, seeds, replicaCount, sizeBytes, repairPolicy);
+    }
+
+    public NodeSettings withRepairPolicy(RepairPolicy policy) {
+        return new NodeSettings(self, seeds, replicaCount, pathCacheBytes, policy);
     }
 }

@@ -13,7 +13,7 @@ public sealed interface StorageQuery extends Query {
     /** Asks what the receiver knows of a key. The answer is a {@link StorageAnswer.KeyState}. */
     record Probe(ChunkKey key) implements StorageQuery {}
 
-    /** Part of a fetch. The answer is {@link FetchResult.Found}, or a {@link StorageAnswer.KeyState} without a copy. */
+    /** Part of a fetch. The answer is {@link FetchResult.Found}, or {@code UNKNOWN} without a copy. */
     record Read(ChunkKey key) implements StorageQuery {}
 
     /**

@@ -15,9 +15,15 @@ public record KeySummary(int count, long digest) {
         return new KeySummary(keys.size(), digest);
     }
 
-    /** The summary of the union of two disjoint sets. The count saturates. */
-    public KeySummary plus(KeySummary other) {
-        return new KeySummary((int) Math.min((long) count + other.count, Integer.MAX_VALUE), digest + other.digest);
+    /** The summary of the union of disjoint sets. The count saturates. */
+    public static KeySummary sum(List<KeySummary> summaries) {
+        long count = 0;
+        long digest = 0;
+        for (KeySummary summary : summaries) {
+            count += summary.count;
+            digest += summary.digest;
+        }
+        return new KeySummary((int) Math.min(count, Integer.MAX_VALUE), digest);
     }
 
     private static long hashKey(ChunkKey key) {

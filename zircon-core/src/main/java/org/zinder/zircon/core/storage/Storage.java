@@ -1,7 +1,9 @@
 package org.zinder.zircon.core.storage;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.TrafficClass;
@@ -10,30 +12,66 @@ import org.zinder.zircon.core.link.Responder;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.placement.NeighborClient;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.ReplicaPoll;
+import org.zinder.zircon.core.placement.ViewTracker;
+import org.zinder.zircon.core.repair.OperationRouter;
+import org.zinder.zircon.core.repair.Repair;
+import org.zinder.zircon.core.repair.RepairContext;
+import org.zinder.zircon.core.repair.Uploader;
 import org.zinder.zircon.core.ring.RingView;
+import org.zinder.zircon.core.support.Counters;
 
 /** The entry point of the storage protocols. */
-@SuppressWarnings("UnusedVariable")
 public final class Storage {
-    private final Host host;
+    /** Each open insert holds a chunk, and queues k - 1 copies of it on the uplink. More are refused at once. */
+    private static final int MAX_OPEN_INSERTS = 32;
 
-    public Storage(Host host, NodeSettings settings, RingView ring) {
+    private final Host host;
+    private final Counters counters;
+    private final ViewTracker views;
+    private final Repair repair;
+    private final Uploader uploader;
+    private final QueryHandler handler;
+    private final NeighborClient client = this::request;
+    private int openInsertCount;
+
+    public Storage(Host host, NodeSettings settings, RingView ring, OperationRouter router, Counters counters) {
         this.host = host;
+        this.counters = counters;
+        this.views = new ViewTracker(host.scheduler(), settings, ring);
+        RepairContext context = new RepairContext(host, settings.repairPolicy(), views, client, router, counters);
+        this.repair = new Repair(context, ring);
+        this.uploader = new Uploader(context);
+        this.handler = new QueryHandler(host, views, repair, counters);
     }
 
-    public void start() {}
+    public void start() {
+        repair.start();
+    }
 
     /** Called after any change of the ring neighbors, the ring position, the settled flag or the size test. */
-    public void onRingChanged() {}
+    public void onRingChanged() {
+        repair.onRingChanged();
+    }
 
     /** Called at every greedy hop of a fetch. Calls back with null, possibly inside this call, if it has no copy. */
     public void readLocalChunk(ChunkKey key, Consumer<@Nullable Chunk> callback) {
-        host.chunkStore().read(key, stored -> callback.accept(stored == null ? null : stored.chunk()));
+        if (views.getView().isNear(key.getLocation())) {
+            handler.readChunk(
+                    key, answer -> callback.accept(answer instanceof FetchResult.Found(Chunk chunk) ? chunk : null));
+        } else {
+            callback.accept(null);
+        }
     }
 
     /**
@@ -41,17 +79,110 @@ public final class Storage {
      * exactly once. A fetch sends nothing to nodes of other colors.
      */
     public void coordinate(Operation.OnChunk operation, ColorSet allowedColors, Consumer<Answer> callback) {
-        callback.accept(FetchResult.RETRY_LATER);
+        switch (operation) {
+            case Operation.Fetch(ChunkKey key) -> {
+                counters.increment(Counters.Event.COORDINATED_FETCHES);
+                new FetchCoordinator(host.scheduler(), client, views, key, allowedColors, callback)
+                        .start(repair.findListedHolders(key));
+            }
+            case Operation.Insert(StampedChunk stampedChunk) -> insertChunk(stampedChunk, callback);
+            case Operation.CountReplicas(ChunkKey key, ColorSet colors) -> countReplicas(key, colors, callback);
+        }
     }
 
     /** The sender is a volunteer or a publisher, but need not be a ring neighbor of this node. */
     public void handleQuery(Neighbor sender, StorageQuery query, Responder responder) {
-        responder.respond(FetchResult.RETRY_LATER, TrafficClass.CONTROL);
+        switch (query) {
+            case StorageQuery.Pull pull -> uploader.handlePull(sender, pull, responder);
+            case StorageQuery.Compare compare -> uploader.handleCompare(sender, compare, responder);
+            default ->
+                answerQuery(
+                        query,
+                        false,
+                        answer -> responder.respond(
+                                answer,
+                                answer instanceof FetchResult.Found ? TrafficClass.FETCH : TrafficClass.CONTROL));
+        }
     }
 
-    public void handleNotice(Neighbor sender, StorageNotice notice) {}
+    public void handleNotice(Neighbor sender, StorageNotice notice) {
+        switch (notice) {
+            case StorageNotice.Range(long radius) -> repair.onRadiusReported(sender, radius);
+        }
+    }
 
     public StorageStatus getStatus() {
-        return new StorageStatus(false, false, 0, 0, 0, 0);
+        ChunkStore store = host.chunkStore();
+        return new StorageStatus(
+                repair.isSynced(),
+                views.getView().getRadius(NeighborView.SELF_INDEX) != NeighborView.UNLIMITED_RADIUS,
+                store.getChunkCount(),
+                store.getUsedBytes(),
+                store.getCapacityBytes(),
+                repair.getBacklogCount());
+    }
+
+    private void insertChunk(StampedChunk stampedChunk, Consumer<Answer> callback) {
+        ChunkKey key = stampedChunk.getKey();
+        if (openInsertCount >= MAX_OPEN_INSERTS || !isResponsibleFor(key) || !handler.verifyStamp(stampedChunk)) {
+            callback.accept(FetchResult.RETRY_LATER);
+            return;
+        }
+        counters.increment(Counters.Event.COORDINATED_INSERTS);
+        openInsertCount++;
+        new InsertCoordinator(host.scheduler(), client, views.getView(), stampedChunk, count -> {
+                    openInsertCount--;
+                    callback.accept(createCountAnswer(key, count));
+                })
+                .start();
+    }
+
+    private void countReplicas(ChunkKey key, ColorSet colors, Consumer<Answer> callback) {
+        if (!isResponsibleFor(key)) {
+            callback.accept(FetchResult.RETRY_LATER);
+            return;
+        }
+        NeighborView view = views.getView();
+        long polled = view.getPlacement(key.getLocation()).getNeighborhood() & view.getNodes(colors);
+        ReplicaPoll.start(
+                client,
+                view,
+                polled,
+                key,
+                KeyState::isReplica,
+                holders -> callback.accept(createCountAnswer(key, Long.bitCount(holders))));
+    }
+
+    /** The node may have been cut off while it waited for the confirmations. */
+    private Answer createCountAnswer(ChunkKey key, int count) {
+        return isResponsibleFor(key) ? new Answer.ReplicaCount(count) : FetchResult.RETRY_LATER;
+    }
+
+    private boolean isResponsibleFor(ChunkKey key) {
+        NeighborView view = views.getView();
+        return views.isAuthoritative()
+                && view.isNear(key.getLocation())
+                && NodeSets.contains(view.getPlacement(key.getLocation()).getNeighborhood(), NeighborView.SELF_INDEX);
+    }
+
+    private void request(
+            NeighborView view, int index, StorageQuery query, Duration timeout, Consumer<Answer> callback) {
+        if (index == NeighborView.SELF_INDEX) {
+            host.scheduler().schedule(0, () -> answerQuery(query, true, callback));
+        } else {
+            TrafficClass trafficClass =
+                    query instanceof StorageQuery.Store ? TrafficClass.INSERT : TrafficClass.CONTROL;
+            view.getNeighbor(index).request(query, trafficClass, timeout, callback);
+        }
+    }
+
+    private void answerQuery(StorageQuery query, boolean local, Consumer<Answer> callback) {
+        switch (query) {
+            case StorageQuery.Store(StampedChunk stampedChunk) -> handler.storeChunk(stampedChunk, local, callback);
+            case StorageQuery.Probe(ChunkKey key) -> handler.probeKey(key, callback);
+            case StorageQuery.Read(ChunkKey key) -> handler.readChunk(key, callback);
+            case StorageQuery.Pull _, StorageQuery.Compare _ ->
+                throw new IllegalArgumentException("repair queries are sent to neighbors only");
+        }
     }
 }

@@ -24,11 +24,27 @@ public final class Counters {
         TUNNEL_BUILD_FAILURES,
         TUNNELS_BROKEN,
         CLIENT_ATTEMPTS,
-        CLIENT_RETRIES
+        CLIENT_RETRIES,
+        COORDINATED_FETCHES,
+        COORDINATED_INSERTS,
+        INVALID_STAMPS,
+        WRITE_FAILURES,
+        RECONCILIATIONS,
+        KEY_LIST_BYTES,
+        REPAIR_UPLOAD_BYTES,
+        REPAIRED_CHUNKS,
+        REPAIR_PULL_FAILURES,
+        REPAIR_QUARANTINES,
+        EVICTED_CHUNKS,
+        HANDED_BACK_CHUNKS
     }
 
     public void increment(Event event) {
-        counts[event.ordinal()]++;
+        add(event, 1);
+    }
+
+    public void add(Event event, long amount) {
+        counts[event.ordinal()] += amount;
     }
 
     public Map<String, Long> toMap() {

@@ -1,0 +1,8 @@
+/**
+ * Decides, from one node's ring neighbors alone, which nodes should hold a key. Inserts, fetches and repair all use
+ * these rules, so they agree on the replica set ({@code ack-after-k}, {@code durable}).
+ */
+@NullMarked
+package org.zinder.zircon.core.placement;
+
+import org.jspecify.annotations.NullMarked;

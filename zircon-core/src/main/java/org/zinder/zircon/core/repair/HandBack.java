@@ -1,0 +1,132 @@
+package org.zinder.zircon.core.repair;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.placement.Extent;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
+import org.zinder.zircon.core.support.Counters;
+
+/**
+ * Returns copies that are too far from their keys for reconciliation to find them, as after a partition or rapid
+ * growth. Each such key is checked once, and inserted again if its neighborhood lacks it.
+ */
+final class HandBack {
+    private static final int BATCH_SIZE = 8;
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(200);
+    private static final Duration START_DELAY = Duration.ofSeconds(5);
+
+    private final RepairContext context;
+    private final RemoteCounter remoteCounter;
+    private final KeySweep sweep;
+    private final Alarm alarm;
+    private final Backoff retryBackoff;
+    /** Every stored key outside this extent has been checked since the node started. */
+    private Extent uncheckedExtent = Extent.WHOLE_RING;
+    /** The greatest near extent since the running sweep began, or null if none runs. */
+    private @Nullable Extent sweepExtent;
+
+    private boolean failed;
+
+    HandBack(RepairContext context) {
+        this.context = context;
+        this.remoteCounter = new RemoteCounter(context);
+        this.sweep = new KeySweep(context, BATCH_SIZE, this::checkKey);
+        this.alarm = context.createAlarm(this::startSweep);
+        this.retryBackoff = new Backoff(
+                Duration.ofSeconds(10), Duration.ofMinutes(20), context.host().random());
+    }
+
+    /** Called after each reconciliation, which precedes any pull into a wider range. */
+    void onReconciled() {
+        Extent near = context.getView().getNearExtent();
+        uncheckedExtent = uncheckedExtent.union(near);
+        if (sweepExtent != null) {
+            sweepExtent = sweepExtent.union(near);
+        } else if (!near.contains(uncheckedExtent)) {
+            alarm.runWithin(START_DELAY);
+        }
+    }
+
+    private void startSweep() {
+        NeighborView view = context.getView();
+        Extent near = view.getNearExtent();
+        if (sweepExtent != null
+                || near.contains(uncheckedExtent)
+                || !context.views().isAuthoritative()) {
+            return;
+        }
+        sweepExtent = near;
+        failed = false;
+        long center = view.getSelf().getLocation();
+        Deque<Arc> arcs = new ArrayDeque<>(2);
+        if (uncheckedExtent.clockwise() > near.clockwise()) {
+            arcs.add(Arc.between(center + near.clockwise() + 1, center + uncheckedExtent.clockwise()));
+        }
+        if (uncheckedExtent.counterclockwise() > near.counterclockwise()) {
+            arcs.add(Arc.between(center - uncheckedExtent.counterclockwise(), center - near.counterclockwise() - 1));
+        }
+        sweepNextArc(arcs);
+    }
+
+    private void sweepNextArc(Deque<Arc> arcs) {
+        if (arcs.pollFirst() instanceof Arc arc) {
+            sweep.setCursor(arc.start());
+            runBatch(arc, arcs);
+            return;
+        }
+        if (failed) {
+            alarm.runWithin(retryBackoff.nextDelay());
+        } else {
+            retryBackoff.reset();
+            uncheckedExtent = Objects.requireNonNull(sweepExtent);
+            alarm.runWithin(START_DELAY);
+        }
+        sweepExtent = null;
+    }
+
+    private void runBatch(Arc arc, Deque<Arc> laterArcs) {
+        sweep.runBatch(arc, hasMore -> {
+            if (hasMore) {
+                context.host().scheduler().schedule(BATCH_INTERVAL, () -> runBatch(arc, laterArcs));
+            } else {
+                sweepNextArc(laterArcs);
+            }
+        });
+    }
+
+    /** A copy on each path proves that one exists despite a liar, and the neighborhood repairs the rest itself. */
+    private void checkKey(ChunkKey key, Runnable completion) {
+        remoteCounter.countAllColors(key, (ownColorCount, otherColorsCount) -> {
+            if (ownColorCount == 0 || otherColorsCount == 0) {
+                insertChunk(key, completion);
+            } else {
+                failed |= Math.min(ownColorCount, otherColorsCount) == RemoteCounter.UNKNOWN_COUNT;
+                completion.run();
+            }
+        });
+    }
+
+    private void insertChunk(ChunkKey key, Runnable completion) {
+        context.getStore().read(key, stored -> {
+            if (stored == null) {
+                completion.run();
+                return;
+            }
+            context.counters().increment(Counters.Event.HANDED_BACK_CHUNKS);
+            // The next sweep counts again, so a false acknowledgement has no effect. A random color avoids its sender.
+            failed = true;
+            Color color = Color.ALL.get(context.host().random().nextInt(Color.COUNT));
+            context.router().route(new Operation.Insert(stored), ColorSet.of(color), _ -> completion.run());
+        });
+    }
+}

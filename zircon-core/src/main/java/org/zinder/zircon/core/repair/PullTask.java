@@ -1,0 +1,24 @@
+package org.zinder.zircon.core.repair;
+
+import java.util.Comparator;
+import org.zinder.zircon.core.model.ChunkKey;
+
+/** A chunk that this node should copy from one of the nodes that listed it. */
+final class PullTask {
+    /** Fewest copies first. Then nearest first, since a node that fills up gives up its farthest keys. */
+    static final Comparator<PullTask> PRIORITY_ORDER =
+            Comparator.<PullTask>comparingInt(task -> task.copyCount).thenComparingLong(task -> task.distance);
+
+    final ChunkKey key;
+    final int copyCount;
+    final long distance;
+    /** The holders that have not failed yet, as nodes of the view of the reconciliation. */
+    long sources;
+
+    PullTask(ChunkKey key, long holders, long distance) {
+        this.key = key;
+        this.copyCount = Long.bitCount(holders);
+        this.distance = distance;
+        this.sources = holders;
+    }
+}

@@ -1,0 +1,274 @@
+package org.zinder.zircon.core.repair;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.RepairPolicy;
+import org.zinder.zircon.core.link.Neighbor;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Counters;
+
+/** Copies the chunks of a {@link RepairPlan}: fewest copies first, spread over the holders, at a bounded rate. */
+final class Puller {
+    /** A restart or a short outage ends sooner than this, and causes no copying unless few copies are left. */
+    private static final long GRACE_NANOS = Duration.ofSeconds(60).toNanos();
+
+    private static final int MAX_OPEN_PULLS = 16;
+    private static final int MAX_OPEN_PULLS_PER_SOURCE = Uploader.MAX_QUEUED_PER_NEIGHBOR;
+    private static final int NAIVE_MAX_OPEN_PULLS = 1024;
+    private static final Duration NAIVE_TIMEOUT = Duration.ofHours(1);
+    private static final Duration BASE_TIMEOUT = Duration.ofSeconds(15);
+    /** A pull may wait behind others at the source, and then behind fetches on its uplink. */
+    private static final int TIMEOUT_IN_UPLOADS = 6;
+
+    private static final long MIN_BUSY_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long FAILURE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long DOWNLOAD_BURST_NANOS = Duration.ofMillis(100).toNanos();
+    /** The rest of the capacity is kept for inserts. */
+    private static final double MAX_FILL_LEVEL = 0.97;
+
+    private final RepairContext context;
+    private final SourceHealth health;
+    private final Listener listener;
+    private final Alarm alarm;
+    private final boolean paced;
+    private final Map<ChunkKey, Neighbor> openPulls = new HashMap<>(0);
+    private NeighborView view;
+    private List<PullTask> tasks = new ArrayList<>(0);
+    private long omittedTaskCount;
+    private long graceEndNanos;
+    private long nextStartNanos;
+    private boolean incomplete;
+
+    /** Receives the events of the puller. */
+    interface Listener {
+        /** Stores a verified chunk, and calls back with whether that succeeded. */
+        void writeChunk(StampedChunk stampedChunk, Consumer<Boolean> callback);
+
+        /** The queue is empty, but chunks are still missing. {@code failed} is false if they only did not fit it. */
+        void onPlanExhausted(boolean failed);
+    }
+
+    Puller(RepairContext context, SourceHealth health, Listener listener) {
+        this.context = context;
+        this.health = health;
+        this.listener = listener;
+        this.alarm = context.createAlarm(this::dispatchTasks);
+        this.paced = context.policy() != RepairPolicy.NAIVE;
+        this.view = context.getView();
+    }
+
+    long getBacklogCount() {
+        return tasks.size() + openPulls.size() + omittedTaskCount;
+    }
+
+    /** Replaces the queue. A loss at {@code latestLossNanos} does not interrupt repair that has already begun. */
+    void setPlan(RepairPlan plan, long latestLossNanos) {
+        if (paced && getBacklogCount() == 0) {
+            graceEndNanos = latestLossNanos + GRACE_NANOS;
+        }
+        view = plan.getView();
+        tasks = plan.listTasksByPriority();
+        omittedTaskCount = plan.getOmittedTaskCount();
+        incomplete = false;
+        dispatchTasks();
+    }
+
+    void dispatchTasks() {
+        while (!tasks.isEmpty()
+                && openPulls.size() < (paced ? MAX_OPEN_PULLS : NAIVE_MAX_OPEN_PULLS)
+                && context.getFillLevel() < MAX_FILL_LEVEL) {
+            long delayNanos = nextStartNanos - context.getNanoTime();
+            if (delayNanos > 0) {
+                alarm.runWithin(delayNanos);
+                return;
+            }
+            if (!startNextTask()) {
+                return;
+            }
+        }
+        if (tasks.isEmpty() && openPulls.isEmpty() && (incomplete || omittedTaskCount > 0)) {
+            listener.onPlanExhausted(omittedTaskCount == 0);
+        }
+    }
+
+    private boolean startNextTask() {
+        long available = view.selectNodes(this::isAvailable);
+        for (int taskIndex = 0; taskIndex < tasks.size(); taskIndex++) {
+            PullTask task = tasks.get(taskIndex);
+            if (context.getNanoTime() < graceEndNanos && !hasFewCopies(task)) {
+                alarm.runWithin(graceEndNanos - context.getNanoTime());
+                return false;
+            }
+            if ((task.sources & available) != 0) {
+                tasks.remove(taskIndex);
+                if (!openPulls.containsKey(task.key) && isStillCovered(task)) {
+                    startPull(task, selectSource(task.sources & available));
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Also sets the alarm for the time at which a postponed source becomes available. */
+    private boolean isAvailable(Neighbor source) {
+        long delayNanos = health.getAvailableAtNanos(source) - context.getNanoTime();
+        if (delayNanos > 0) {
+            alarm.runWithin(delayNanos);
+        }
+        return delayNanos <= 0 && (!paced || countOpenPulls(source) < MAX_OPEN_PULLS_PER_SOURCE);
+    }
+
+    /** In a cut-off part of the network every chunk has few copies, and most such cuts are short. */
+    private boolean hasFewCopies(PullTask task) {
+        return task.copyCount <= view.getReplicaCount() / 2 && context.views().isAuthoritative();
+    }
+
+    private boolean isStillCovered(PullTask task) {
+        NeighborView current = context.getView();
+        return current.toArc(current.getRepairExtent()).contains(task.key.getLocation());
+    }
+
+    private int selectSource(long candidates) {
+        long idle = candidates & view.selectNodes(source -> !source.isSuspected() && countOpenPulls(source) == 0);
+        return NodeSets.drawIndex(idle != 0 ? idle : candidates, context.host().random());
+    }
+
+    private int countOpenPulls(Neighbor source) {
+        return Collections.frequency(openPulls.values(), source);
+    }
+
+    private void startPull(PullTask task, int sourceIndex) {
+        Pull pull = new Pull(task, view, sourceIndex, tasks);
+        openPulls.put(task.key, pull.source);
+        nextStartNanos = Math.max(nextStartNanos, context.getNanoTime() - DOWNLOAD_BURST_NANOS) + pull.downloadNanos;
+        // An insert or an earlier pull may have stored the chunk since the reconciliation.
+        context.getStore().contains(task.key, stored -> {
+            if (stored) {
+                pull.finishWithoutTransfer();
+            } else {
+                pull.sendRequest();
+            }
+        });
+    }
+
+    /** One request for one chunk. */
+    private final class Pull {
+        private final PullTask task;
+        private final NeighborView taskView;
+        private final int sourceIndex;
+        private final Neighbor source;
+        private final List<PullTask> queue;
+        private final long costBytes;
+        private final long downloadNanos;
+
+        Pull(PullTask task, NeighborView taskView, int sourceIndex, List<PullTask> queue) {
+            this.task = task;
+            this.taskView = taskView;
+            this.sourceIndex = sourceIndex;
+            this.source = taskView.getNeighbor(sourceIndex);
+            this.queue = queue;
+            this.costBytes = context.getStore().getCostBytes(task.key);
+            // The downlink is not known, but is at least as fast as the uplink.
+            int uplink = context.host().transport().getUplinkBytesPerSecond();
+            this.downloadNanos = paced ? Uploader.getTransferNanos(costBytes, uplink, 1) : 0;
+        }
+
+        void sendRequest() {
+            boolean critical = task.copyCount <= taskView.getColorQuota()
+                    && context.views().isAuthoritative();
+            Duration timeout = paced ? BASE_TIMEOUT.plusNanos(TIMEOUT_IN_UPLOADS * getUploadNanos()) : NAIVE_TIMEOUT;
+            context.client()
+                    .request(taskView, sourceIndex, new StorageQuery.Pull(task.key, critical), timeout, this::onAnswer);
+        }
+
+        void finishWithoutTransfer() {
+            nextStartNanos -= downloadNanos;
+            finish();
+        }
+
+        private long getUploadNanos() {
+            return Uploader.getTransferNanos(costBytes, source.getUplinkBytesPerSecond(), Uploader.UPLINK_SHARE);
+        }
+
+        private void onAnswer(Answer answer) {
+            if (answer instanceof StorageAnswer.Copy(StampedChunk copy) && isAuthentic(copy)) {
+                health.recordDelivery(source);
+                listener.writeChunk(copy, this::onWritten);
+                return;
+            }
+            if (answer instanceof StorageAnswer.Busy) {
+                health.postpone(source, Math.max(MIN_BUSY_DELAY_NANOS, getUploadNanos() / 2));
+            } else {
+                recordFailure(answer);
+                task.sources &= ~NodeSets.of(sourceIndex);
+            }
+            requeueTask();
+            finishWithoutTransfer();
+        }
+
+        private boolean isAuthentic(StampedChunk copy) {
+            return copy.getKey().equals(task.key)
+                    && context.host().cryptography().verifyStamp(task.key, copy.stamp());
+        }
+
+        private void recordFailure(Answer answer) {
+            context.counters().increment(Counters.Event.REPAIR_PULL_FAILURES);
+            if (answer instanceof FetchResult.RetryLater) {
+                health.postpone(source, FAILURE_DELAY_NANOS);
+            } else if (!(answer instanceof KeyState)) {
+                health.quarantine(source);
+                removeSource();
+            } else if (task.copyCount == 1 && health.recordFalseListing(source)) {
+                removeSource();
+            }
+        }
+
+        private void removeSource() {
+            context.counters().increment(Counters.Event.REPAIR_QUARANTINES);
+            incomplete = true;
+            long remaining = view.selectNodes(neighbor -> !neighbor.equals(source));
+            tasks.forEach(queued -> queued.sources &= remaining);
+            tasks.removeIf(queued -> queued.sources == 0);
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        private void requeueTask() {
+            if (task.sources == 0 || queue != tasks) {
+                incomplete = true;
+                return;
+            }
+            int searchResult = Collections.binarySearch(tasks, task, PullTask.PRIORITY_ORDER);
+            tasks.add(searchResult < 0 ? -searchResult - 1 : searchResult, task);
+        }
+
+        private void onWritten(boolean written) {
+            if (written) {
+                context.counters().increment(Counters.Event.REPAIRED_CHUNKS);
+            } else {
+                incomplete = true;
+                nextStartNanos = Math.max(nextStartNanos, context.getNanoTime() + FAILURE_DELAY_NANOS);
+            }
+            finish();
+        }
+
+        private void finish() {
+            openPulls.remove(task.key);
+            dispatchTasks();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.zinder.zircon.core.repair;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.zinder.zircon.core.host.RepairPolicy;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.placement.NodeSets;
+
+/** The outcome of one reconciliation: the keys that this node lacks, and those of them that it should pull. */
+final class RepairPlan {
+    /** 512 MiB of chunks. The least urgent tasks past this limit are found again by the next reconciliation. */
+    private static final int MAX_TASK_COUNT = 16_384;
+
+    private final NeighborView view;
+    private final boolean lazy;
+    private final long excludedNodes;
+    private final ListedKeys listedKeys;
+    private final PriorityQueue<PullTask> tasks = new PriorityQueue<>(1, PullTask.PRIORITY_ORDER.reversed());
+    private long omittedTaskCount;
+
+    /** {@code excludedNodes} are not expected to pull anything. */
+    RepairPlan(NeighborView view, Arc arc, RepairPolicy policy, long excludedNodes) {
+        this.view = view;
+        this.lazy = policy == RepairPolicy.LAZY;
+        this.excludedNodes = excludedNodes;
+        this.listedKeys = new ListedKeys(view, arc.start());
+    }
+
+    /** Every node applies the same rule to the same holders, so no message is needed to select who pulls. */
+    void addMissingKey(ChunkKey key, long holders) {
+        long location = key.getLocation();
+        listedKeys.addKey(location, holders);
+        long recipients = view.getPlacement(location).selectRecipients(lazy ? holders : 0, excludedNodes);
+        if (NodeSets.contains(recipients, NeighborView.SELF_INDEX)) {
+            tasks.add(new PullTask(
+                    key, holders, Locations.getDistance(view.getSelf().getLocation(), location)));
+            if (tasks.size() > MAX_TASK_COUNT) {
+                tasks.remove();
+                omittedTaskCount++;
+            }
+        }
+    }
+
+    NeighborView getView() {
+        return view;
+    }
+
+    ListedKeys getListedKeys() {
+        return listedKeys;
+    }
+
+    List<PullTask> listTasksByPriority() {
+        List<PullTask> sorted = new ArrayList<>(tasks);
+        sorted.sort(PullTask.PRIORITY_ORDER);
+        return sorted;
+    }
+
+    long getOmittedTaskCount() {
+        return omittedTaskCount;
+    }
+}

@@ -1,0 +1,137 @@
+package org.zinder.zircon.core.repair;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.zinder.zircon.core.host.ChunkStore;
+import org.zinder.zircon.core.host.RepairPolicy;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Neighbor;
+import org.zinder.zircon.core.link.Responder;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageAnswer.Comparison;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.support.Counters;
+
+/**
+ * Answers the repair queries of neighbors within a share of the uplink. Each answer is held for the time that its
+ * transfer takes at that share, one after the other, so the limit holds however many neighbors ask.
+ */
+public final class Uploader {
+    /** With packet headers and retransmissions this stays below the goal of a quarter. */
+    static final double UPLINK_SHARE = 0.22;
+
+    static final int MAX_QUEUED_PER_NEIGHBOR = 2;
+
+    private static final double CRITICAL_UPLINK_SHARE = 0.6;
+    private static final long MAX_QUEUE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_LIST_QUEUE_NANOS = Duration.ofSeconds(6).toNanos();
+    private static final int MAX_OPEN_QUERIES = 64;
+    /** An answer up to this size is not paced, so that a node can sync while its neighbors' uplinks are busy. */
+    private static final int MAX_CONTROL_KEY_COUNT = 32;
+
+    private static final int MIN_UPLINK_BYTES_PER_SECOND = 10_000;
+
+    private final RepairContext context;
+    private final boolean paced;
+    private final List<Neighbor> pullSenders = new ArrayList<>(0);
+    private final List<Neighbor> compareSenders = new ArrayList<>(0);
+    private long chunksSentAtNanos;
+    private long listsSentAtNanos;
+
+    public Uploader(RepairContext context) {
+        this.context = context;
+        this.paced = context.policy() != RepairPolicy.NAIVE;
+    }
+
+    static long getTransferNanos(long sizeBytes, int uplinkBytesPerSecond, double share) {
+        return (long) (sizeBytes * 1e9 / (share * Math.max(MIN_UPLINK_BYTES_PER_SECOND, uplinkBytesPerSecond)));
+    }
+
+    public void handlePull(Neighbor sender, StorageQuery.Pull pull, Responder responder) {
+        long costBytes = context.getStore().getCostBytes(pull.key());
+        long nowNanos = context.getNanoTime();
+        long queueLimitNanos = Math.max(MAX_QUEUE_NANOS, getUploadNanos(costBytes, UPLINK_SHARE));
+        if (paced
+                && (chunksSentAtNanos - nowNanos > queueLimitNanos * (pull.critical() ? 2 : 1)
+                        || !tryAdmit(pullSenders, sender))) {
+            responder.respond(new StorageAnswer.Busy(), TrafficClass.CONTROL);
+            return;
+        }
+        context.getStore().read(pull.key(), stored -> {
+            if (stored == null) {
+                pullSenders.remove(sender);
+                responder.respond(KeyState.UNKNOWN, TrafficClass.CONTROL);
+                return;
+            }
+            chunksSentAtNanos = Math.max(chunksSentAtNanos, nowNanos)
+                    + getUploadNanos(costBytes, pull.critical() ? CRITICAL_UPLINK_SHARE : UPLINK_SHARE);
+            runAt(chunksSentAtNanos, () -> {
+                pullSenders.remove(sender);
+                context.counters().add(Counters.Event.REPAIR_UPLOAD_BYTES, costBytes);
+                responder.respond(new StorageAnswer.Copy(stored), TrafficClass.REPAIR);
+            });
+        });
+    }
+
+    public void handleCompare(Neighbor sender, StorageQuery.Compare compare, Responder responder) {
+        if (listsSentAtNanos - context.getNanoTime() > MAX_LIST_QUEUE_NANOS || !tryAdmit(compareSenders, sender)) {
+            responder.respond(new StorageAnswer.Busy(), TrafficClass.CONTROL);
+            return;
+        }
+        ChunkStore store = context.getStore();
+        long faultCount = store.getFaultCount();
+        Responder completion = (answer, trafficClass) -> {
+            compareSenders.remove(sender);
+            responder.respond(store.getFaultCount() == faultCount ? answer : FetchResult.RETRY_LATER, trafficClass);
+        };
+        store.listKeys(compare.arc(), Comparison.MAX_KEY_COUNT + 1, keys -> {
+            if (keys.size() <= Comparison.MAX_KEY_COUNT) {
+                sendKeys(KeySummary.of(keys).equals(compare.summary()) ? List.of() : keys, completion);
+                return;
+            }
+            store.summarize(compare.arc(), Comparison.PART_COUNT, parts -> {
+                boolean equal = KeySummary.sum(parts).equals(compare.summary());
+                completion.respond(createComparison(List.of(), equal ? List.of() : parts), TrafficClass.CONTROL);
+            });
+        });
+    }
+
+    private void sendKeys(List<ChunkKey> keys, Responder responder) {
+        long sizeBytes = (long) keys.size() * ChunkKey.SIZE_BYTES;
+        context.counters().add(Counters.Event.KEY_LIST_BYTES, sizeBytes);
+        if (keys.size() <= MAX_CONTROL_KEY_COUNT) {
+            responder.respond(createComparison(keys, List.of()), TrafficClass.CONTROL);
+            return;
+        }
+        // A list goes before the queued chunks, and later chunks repay its time.
+        long uploadNanos = getUploadNanos(sizeBytes, UPLINK_SHARE);
+        listsSentAtNanos = Math.max(listsSentAtNanos, context.getNanoTime()) + uploadNanos;
+        chunksSentAtNanos = Math.max(chunksSentAtNanos, context.getNanoTime()) + uploadNanos;
+        runAt(listsSentAtNanos, () -> responder.respond(createComparison(keys, List.of()), TrafficClass.REPAIR));
+    }
+
+    private Comparison createComparison(List<ChunkKey> keys, List<KeySummary> parts) {
+        return new Comparison(context.getView().getRadius(NeighborView.SELF_INDEX), keys, parts);
+    }
+
+    private static boolean tryAdmit(List<Neighbor> senders, Neighbor sender) {
+        return senders.size() < MAX_OPEN_QUERIES
+                && Collections.frequency(senders, sender) < MAX_QUEUED_PER_NEIGHBOR
+                && senders.add(sender);
+    }
+
+    private long getUploadNanos(long sizeBytes, double share) {
+        return paced ? getTransferNanos(sizeBytes, context.host().transport().getUplinkBytesPerSecond(), share) : 0;
+    }
+
+    private void runAt(long timeNanos, Runnable task) {
+        context.host().scheduler().schedule(Math.max(0, timeNanos - context.getNanoTime()), task);
+    }
+}

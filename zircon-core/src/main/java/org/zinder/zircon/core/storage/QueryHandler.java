@@ -1,0 +1,99 @@
+package org.zinder.zircon.core.storage;
+
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.placement.ViewTracker;
+import org.zinder.zircon.core.repair.Repair;
+import org.zinder.zircon.core.support.Counters;
+
+/** Answers queries about single chunks from this node's store, for neighbors and for its own coordinators. */
+final class QueryHandler {
+    /** Queries past these limits are refused at once. A pending write holds a chunk in memory. */
+    private static final int MAX_OPEN_READS = 1024;
+
+    private static final int MAX_OPEN_WRITES = 256;
+
+    private final Host host;
+    private final ViewTracker views;
+    private final Repair repair;
+    private final Counters counters;
+    private int openReadCount;
+    private int openWriteCount;
+
+    QueryHandler(Host host, ViewTracker views, Repair repair, Counters counters) {
+        this.host = host;
+        this.views = views;
+        this.repair = repair;
+        this.counters = counters;
+    }
+
+    /** Calls back, possibly inside this call, with {@link StorageAnswer.Stored} only after the fsync. */
+    void storeChunk(StampedChunk stampedChunk, boolean stampVerified, Consumer<Answer> callback) {
+        ChunkKey key = stampedChunk.getKey();
+        if (openWriteCount >= MAX_OPEN_WRITES
+                || getStoredKeyState(key) != KeyState.COMMITTED
+                || !(stampVerified || verifyStamp(stampedChunk))) {
+            callback.accept(FetchResult.RETRY_LATER);
+            return;
+        }
+        openWriteCount++;
+        repair.writeChunk(stampedChunk, written -> {
+            openWriteCount--;
+            callback.accept(written ? new StorageAnswer.Stored() : FetchResult.RETRY_LATER);
+        });
+    }
+
+    boolean verifyStamp(StampedChunk stampedChunk) {
+        boolean valid = host.cryptography().verifyStamp(stampedChunk.getKey(), stampedChunk.stamp());
+        if (!valid) {
+            counters.increment(Counters.Event.INVALID_STAMPS);
+        }
+        return valid;
+    }
+
+    void probeKey(ChunkKey key, Consumer<Answer> callback) {
+        if (tryStartRead(callback)) {
+            // A reconciliation may unlist a key that was pulled between the lookup and its callback.
+            KeyState missingState = repair.getMissingKeyState(key);
+            host.chunkStore().contains(key, stored -> {
+                openReadCount--;
+                KeyState state = missingState == KeyState.DENIED ? repair.getMissingKeyState(key) : missingState;
+                callback.accept(stored ? getStoredKeyState(key) : state);
+            });
+        }
+    }
+
+    void readChunk(ChunkKey key, Consumer<Answer> callback) {
+        if (tryStartRead(callback)) {
+            host.chunkStore().read(key, stored -> {
+                openReadCount--;
+                repair.checkStoreFaults();
+                callback.accept(stored == null ? KeyState.UNKNOWN : new FetchResult.Found(stored.chunk()));
+            });
+        }
+    }
+
+    private boolean tryStartRead(Consumer<Answer> callback) {
+        if (openReadCount >= MAX_OPEN_READS) {
+            callback.accept(FetchResult.RETRY_LATER);
+            return false;
+        }
+        openReadCount++;
+        return true;
+    }
+
+    private KeyState getStoredKeyState(ChunkKey key) {
+        NeighborView view = views.getView();
+        if (!view.isNear(key.getLocation())) {
+            return KeyState.DISTANT;
+        }
+        return view.isCovering(NeighborView.SELF_INDEX, key.getLocation()) ? KeyState.COMMITTED : KeyState.SURPLUS;
+    }
+}
