@@ -59,8 +59,8 @@ public final class ZirconNode implements AutoCloseable {
                 chunkStore,
                 stateStore);
         // The seeds stay unresolved, so that each dial looks up a seed's current address.
-        NodeSettings settings = new NodeSettings(
-                invite.getMember(), invite.getSeeds(), invite.getReplicaCount(), config.pathCacheBytes());
+        NodeSettings settings = new NodeSettings(invite.getMember(), invite.getSeeds(), invite.getReplicaCount())
+                .withPathCacheBytes(config.pathCacheBytes());
         protocol = loop.callAndWait(() -> new ProtocolNode(hooks.hostWrapper().apply(host), settings));
         chunkNetwork =
                 new LocalChunkNetwork(loop, protocol::openSession, protocol::getSharedSession, role == Role.PUBLISHER);

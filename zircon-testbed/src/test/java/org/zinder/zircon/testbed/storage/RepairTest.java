@@ -1,0 +1,146 @@
+package org.zinder.zircon.testbed.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+class RepairTest {
+    @Test
+    void replicaCountIsRestoredAfterTheLossOfAFifth() {
+        try (Archive archive = new Archive(1, 100)) {
+            archive.preloadChunks(2000);
+            archive.drawNodes(20).forEach(SimulatedNode::crash);
+            assertThat(archive.getMinCopyCount()).isLessThan(Archive.REPLICA_COUNT);
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(3))).isTrue();
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(20), 10))
+                    .hasOnlyElementsOfType(FetchResult.Found.class);
+        }
+    }
+
+    @Test
+    void smallNetworkRestoresCopiesInOtherColors() {
+        try (Archive archive = new Archive(2, 16)) {
+            archive.preloadChunks(300);
+            List.of(7, 11, 15)
+                    .forEach(index -> archive.network.getNodes().get(index).crash());
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(3))).isTrue();
+        }
+    }
+
+    @Test
+    void chunksSurviveTheReplacementOfEveryNode() {
+        try (Archive archive = new Archive(3, 60)) {
+            archive.preloadChunks(1000);
+            // The seeds are replaced last, since new nodes join through them.
+            List<SimulatedNode> originals =
+                    List.copyOf(archive.network.getNodes().reversed());
+            for (int index = 0; index < originals.size(); index += 6) {
+                archive.network.addNodes(6, Role.PUBLISHER);
+                archive.network.runFor(Duration.ofSeconds(5));
+                originals.subList(index, index + 6).forEach(SimulatedNode::crash);
+                assertThat(archive.fetchSavedChunks(archive.drawNodes(3), 48)).doesNotContain(FetchResult.NOT_FOUND);
+            }
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(3))).isTrue();
+        }
+    }
+
+    @Test
+    void restartAndJoinCauseNoCopyingInASmallNetwork() {
+        try (Archive archive = new Archive(4, 28)) {
+            archive.preloadChunks(500);
+            SimulatedNode node = archive.network.getNodes().getLast();
+            node.crash();
+            archive.network.runFor(Duration.ofSeconds(30));
+            node.start();
+            archive.network.addNodes(2, Role.VOLUNTEER);
+            archive.network.runFor(Duration.ofMinutes(3));
+
+            assertThat(archive.sumCounter("reconciliations")).isPositive();
+            assertThat(archive.sumCounter("repaired_chunks")).isZero();
+        }
+    }
+
+    @Test
+    void wipedStoreLargerThanOneKeyListIsRefilledWithinTheUploadLimit() {
+        try (Archive archive = new Archive(5, 16)) {
+            archive.preloadChunks(6000);
+            List<SimulatedNode> wiped = archive.network.getNodes().subList(4, 10);
+            for (SimulatedNode node : wiped) {
+                node.crash();
+                node.wipeDisk();
+                node.start();
+            }
+            long limitBytes = 10L * wiped.getFirst().getConditions().uplinkBytesPerSecond() / 4;
+            Map<SimulatedNode, Long> previousBytes = new HashMap<>();
+            long peakBytes = 0;
+            for (int interval = 0; interval < 40; interval++) {
+                archive.network.runFor(Duration.ofSeconds(10));
+                for (SimulatedNode node : archive.network.getNodes()) {
+                    long bytes = node.getRepairBytes();
+                    peakBytes = Math.max(peakBytes, bytes - previousBytes.getOrDefault(node, 0L));
+                    previousBytes.put(node, bytes);
+                }
+            }
+
+            assertThat(peakBytes).isBetween(limitBytes / 2, limitBytes);
+            assertThat(archive.getMinCopyCount()).isGreaterThanOrEqualTo(Archive.REPLICA_COUNT);
+        }
+    }
+
+    @Test
+    void corruptCopyIsPulledAgain() {
+        try (Archive archive = new Archive(6, 24)) {
+            archive.preloadChunks(50);
+            ChunkKey key = archive.keys.getFirst();
+            archive.listHolders(key).getFirst().getChunkStore().corruptChunk(key);
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(31))).isTrue();
+        }
+    }
+
+    @Test
+    void fullNodeEvictsOnlyAfterOthersHaveTakenOver() {
+        try (Archive archive = new Archive(7, 60)) {
+            archive.preloadChunks(2000);
+            SimulatedNode node = archive.network.getNodes().getLast();
+            MemoryChunkStore store = node.getChunkStore();
+            store.setCapacityBytes(store.getUsedBytes() / 2);
+            node.restart();
+            for (int interval = 0; interval < 40; interval++) {
+                archive.network.runFor(Duration.ofSeconds(5));
+                assertThat(archive.getMinCopyCount()).isGreaterThanOrEqualTo(Archive.REPLICA_COUNT);
+            }
+
+            assertThat(node.getProtocolNode().getStatus().storage().full()).isTrue();
+            assertThat(store.getUsedBytes()).isBetween(store.getCapacityBytes() * 3 / 4, store.getCapacityBytes());
+        }
+    }
+
+    @Test
+    void copyFarFromItsKeyIsHandedBack() {
+        try (Archive archive = new Archive(8, 150)) {
+            SimulatedNode node = archive.network.getNodes().getLast();
+            ChunkKey key = new ChunkKey(node.getMember().getLocation() + Long.MIN_VALUE / 2, 1, 2, 3);
+            archive.keys.add(key);
+            node.getChunkStore().putChunk(SimulatedCryptography.stampChunk(new SimulatedChunk(key)));
+            node.restart();
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(2))).isTrue();
+            assertThat(archive.network.fetch(archive.drawNode(), key)).isInstanceOf(FetchResult.Found.class);
+        }
+    }
+}
