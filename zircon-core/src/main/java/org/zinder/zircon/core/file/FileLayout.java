@@ -50,7 +50,7 @@ public record FileLayout(long sizeBytes) {
     }
 
     /** The content stripes whose keys the root repeats, so that reading can start without an index block. */
-    int getLeadingStripeCount() {
+    public int getLeadingStripeCount() {
         int topLevel = getTopLevel();
         long freeKeyCount = ROOT_KEY_CAPACITY - Stripe.getChunkCount(getBlockCount(topLevel));
         return topLevel == 0 ? 0 : (int) (freeKeyCount / Stripe.MAX_CHUNK_COUNT);

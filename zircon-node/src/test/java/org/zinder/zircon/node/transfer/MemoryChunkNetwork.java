@@ -24,6 +24,7 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
     private final AtomicInteger openSessionCount = new AtomicInteger();
     private final AtomicInteger remainingInsertCount = new AtomicInteger(Integer.MAX_VALUE);
     private volatile Function<ChunkKey, CompletableFuture<FetchResult>> fetchHandler = this::answerFetch;
+    private volatile CompletableFuture<Boolean> refusal = CompletableFuture.completedFuture(false);
     private volatile boolean available = true;
     private volatile boolean publisher = true;
 
@@ -38,6 +39,12 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
 
     /** Refuses all inserts after the next {@code count}. */
     public void limitInserts(int count) {
+        stallInsertsAfter(count, CompletableFuture.completedFuture(false));
+    }
+
+    /** Answers all inserts after the next {@code count} only when {@code refusal} completes. */
+    public void stallInsertsAfter(int count, CompletableFuture<Boolean> refusal) {
+        this.refusal = refusal;
         remainingInsertCount.set(count);
     }
 
@@ -109,7 +116,7 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
                 addChunk(chunk);
                 insertedKeys.add(chunk.getKey());
             }
-            return CompletableFuture.completedFuture(saved);
+            return saved ? CompletableFuture.completedFuture(true) : refusal.copy();
         }
 
         @Override

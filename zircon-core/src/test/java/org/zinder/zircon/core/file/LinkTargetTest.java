@@ -1,0 +1,75 @@
+package org.zinder.zircon.core.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Locale;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.model.ChunkKey;
+
+class LinkTargetTest {
+    private static final FileLink LINK = new FileLink(new ChunkKey(1, 2, 3, 4), FileKey.generate(new Random(1)));
+
+    @Property(seed = "1", tries = 200)
+    void everyLinkRoundTripsWithAnIdOfFixedLength(@ForAll long word) {
+        FileLink link = new FileLink(new ChunkKey(word, word, word, word), new FileKey(~word, word, 0, word));
+        assertThat(link.getId()).hasSize(FileLink.ID_LENGTH);
+        assertThat(FileLink.parse(link.toUri())).isEqualTo(link);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "A~B",
+                "zircon://A~B",
+                "  zircon://A~B\r\n",
+                "\"zircon://A~B\"",
+                "<zircon://A~B>,",
+                "(zircon://A~B).",
+                "“zircon://A~B”",
+                "> zircon://A~\r\n> B",
+                "zircon://A~-\n  B",
+                "\ufeffzircon://A~\u200bB",
+                "zircon:A~B",
+                "zircon://A~B/",
+                "«A~B»。"
+            })
+    void pastedLinkIsRecognized(String template) {
+        String text = template.replace("A~", LINK.getId().substring(0, 60))
+                .replace("B", LINK.getId().substring(60));
+        assertThat(LinkTarget.parse(text)).isEqualTo(new LinkTarget(LINK, ""));
+        assertThat(LinkTarget.parse(text.toUpperCase(Locale.ROOT)).link()).isEqualTo(LINK);
+    }
+
+    @Test
+    void pathKeepsItsPunctuationButNotTheQuotesAroundTheLink() {
+        assertThat(LinkTarget.parse(LINK.toUri() + "/كتب/a (1)").path()).isEqualTo("كتب/a (1)");
+        assertThat(LinkTarget.parse("(" + LINK.toUri() + "/a (1).pdf).").path()).isEqualTo("a (1).pdf");
+        assertThat(LinkTarget.parse(LINK.toUri() + "/books/\n").path()).isEqualTo("books");
+    }
+
+    @Test
+    void everySubstitutionAndTruncationIsDetected() {
+        String id = LINK.getId();
+        for (int index = 0; index < id.length(); index++) {
+            String prefix = id.substring(0, index);
+            assertThatThrownBy(() -> FileLink.parse(prefix)).hasMessageContaining("damaged");
+            for (int digit = 0; digit < 36; digit++) {
+                String text = prefix + Character.forDigit(digit, 36) + id.substring(index + 1);
+                if (!text.equals(id)) {
+                    assertThatThrownBy(() -> FileLink.parse(text)).hasMessageContaining("damaged");
+                }
+            }
+        }
+    }
+
+    @Property(seed = "2", tries = 500)
+    void arbitraryTextIsRefusedAsBadInput(@ForAll String text) {
+        assertThatThrownBy(() -> LinkTarget.parse(text)).isExactlyInstanceOf(IllegalArgumentException.class);
+    }
+}

@@ -1,0 +1,220 @@
+package org.zinder.zircon.node.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.core.file.ChunkCipher.BLOCK_BYTES;
+import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
+import static org.zinder.zircon.node.transfer.Transfers.createContent;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.file.Stripe;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.http.ApiServer;
+import org.zinder.zircon.node.transfer.FileHealth;
+import org.zinder.zircon.node.transfer.HealthState;
+import org.zinder.zircon.node.transfer.MemoryChunkNetwork;
+import org.zinder.zircon.node.transfer.TransferException.Reason;
+
+/** Runs the client against the real HTTP server. */
+class ClientTest {
+    private final MemoryChunkNetwork network = new MemoryChunkNetwork();
+    private final byte[] video = createContent(30_000_000);
+    private ApiServer server;
+    private ZirconClient client;
+    private Downloader downloader;
+
+    @TempDir
+    Path input;
+
+    @TempDir
+    Path output;
+
+    @TempDir
+    Path state;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = ApiServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), "token", network, Map::of, () -> "");
+        client = new ZirconClient(new ApiEndpoint(
+                URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token"));
+        downloader = new Downloader(client, ProgressListener.NONE);
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+    }
+
+    @Test
+    void chunkRoundTripsAndAnAbsentOneIsNotFound() throws IOException {
+        byte[] bytes = createContent(Chunk.SIZE_BYTES);
+        assertThat(client.getChunk(client.putChunk(bytes))).isEqualTo(bytes);
+        assertFailure(Reason.NOT_FOUND, () -> client.getChunk(new ChunkKey(1, 2, 3, 4)));
+    }
+
+    @Test
+    void directoryRoundTripsWholeAndInParts() throws IOException {
+        Files.createDirectories(input.resolve("a/empty"));
+        Files.writeString(input.resolve("a/50% + #1?.txt"), "text");
+        Files.createFile(input.resolve("a/zero"));
+        Files.write(input.resolve("b.mp4"), createContent(100_000));
+        Map<String, Integer> expected = describeTree(input);
+        Files.createSymbolicLink(input.resolve("outside"), Files.writeString(state.resolve("secret"), "secret"));
+        FileLink link = uploadPath(input).link();
+        assertThat(describeTree(downloader
+                        .download(new LinkTarget(link, ""), output.resolve("all"))
+                        .path()))
+                .isEqualTo(expected);
+        assertThat(describeTree(
+                        downloader.download(new LinkTarget(link, "a"), output).path()))
+                .isEqualTo(describeTree(input.resolve("a")));
+        assertThat(downloader.download(new LinkTarget(link, "a/empty"), output).path())
+                .isEmptyDirectory();
+        assertThat(downloader
+                        .download(new LinkTarget(link, "a/50% + #1?.txt"), output)
+                        .path())
+                .hasFileName("50% + #1?.txt")
+                .hasContent("text");
+        assertFailure(Reason.NOT_FOUND, () -> downloader.download(new LinkTarget(link, "outside"), output));
+        assertThat(output.toFile().list()).containsExactlyInAnyOrder("all", "a", "empty", "50% + #1?.txt");
+        List<FileHealth> files = new ArrayList<>();
+        assertThat(client.check(new LinkTarget(link, ""), files::add).state()).isEqualTo(HealthState.INTACT);
+        assertThat(files).extracting(FileHealth::path).containsExactly("a/50% + #1?.txt", "a/zero", "b.mp4");
+    }
+
+    @Test
+    void publishedNameNeverReplacesAFileButAnExplicitPathDoes() throws IOException {
+        LinkTarget target = uploadPath(Files.createFile(input.resolve(".profile")));
+        Path existing = Files.writeString(output.resolve(".profile"), "mine");
+        assertThatThrownBy(() -> downloader.download(target, output)).isInstanceOf(FileAlreadyExistsException.class);
+        assertThat(existing).hasContent("mine");
+        assertThat(downloader.download(target, existing).path()).isEmptyFile();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void interruptedDownloadStaysHiddenAndResumes(boolean isDirectory) throws IOException {
+        Files.write(input.resolve("a.txt"), createContent(1000));
+        Path file = Files.write(input.resolve("b.mp4"), video);
+        LinkTarget target = uploadPath(isDirectory ? input : file);
+        Path path = output.resolve("result");
+        Downloader interrupted = new Downloader(client, (completedBytes, _) -> {
+            if (completedBytes > 25_000_000) {
+                throw new IllegalStateException("interrupted");
+            }
+        });
+        assertThatThrownBy(() -> interrupted.download(target, path)).hasMessage("interrupted");
+        assertThat(path).doesNotExist();
+        // The resumed download cannot succeed if it needs anything that it already has.
+        network.getInsertedKeys()
+                .subList(6 * Stripe.MAX_CHUNK_COUNT, 11 * Stripe.MAX_CHUNK_COUNT)
+                .forEach(network::removeChunk);
+        assertThat(downloader.download(target, path).resumedBytes()).isGreaterThanOrEqualTo(25_000_000);
+        assertThat(Files.mismatch(isDirectory ? path.resolve("b.mp4") : path, file))
+                .isEqualTo(-1);
+        assertThat(output.toFile().list()).containsExactly("result");
+    }
+
+    @Test
+    void downloadContinuesAfterTheNodeAbortsTheResponse() throws IOException {
+        LinkTarget target = uploadPath(Files.write(input.resolve("a.mp4"), video));
+        Set<ChunkKey> failingKeys = Set.copyOf(network.getInsertedKeys().subList(700, 705));
+        AtomicInteger remainingFailures = new AtomicInteger(3 * failingKeys.size());
+        network.setFetchHandler(key -> failingKeys.contains(key) && remainingFailures.getAndDecrement() > 0
+                ? CompletableFuture.completedFuture(FetchResult.RETRY_LATER)
+                : network.answerFetch(key));
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        downloader.download(target, bytes);
+        assertThat(Arrays.mismatch(bytes.toByteArray(), video)).isEqualTo(-1);
+        assertThat(remainingFailures).hasNegativeValue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void interruptedUploadResumesUnlessTheFileChanged(boolean isChanged) throws IOException {
+        Path file = Files.write(input.resolve("a.mp4"), video);
+        CompletableFuture<Boolean> outage = new CompletableFuture<>();
+        network.stallInsertsAfter(500, outage);
+        AtomicInteger stalledPollCount = new AtomicInteger();
+        Uploader interrupted = new Uploader(client, state, (savedBytes, _) -> {
+            if (savedBytes >= 470L * BLOCK_BYTES && stalledPollCount.incrementAndGet() > 1) {
+                outage.complete(false);
+            }
+        });
+        assertFailure(Reason.RETRY_LATER, () -> interrupted.upload(new LocalSource(file, null)));
+        network.limitInserts(Integer.MAX_VALUE);
+        if (isChanged) {
+            video[0]++;
+            Files.write(file, video);
+        }
+        assertThat(Files.mismatch(downloader.download(uploadPath(file), output).path(), file))
+                .isEqualTo(-1);
+        int chunkCount = 1 + (int) Stripe.getChunkCount(Math.ceilDiv(video.length, BLOCK_BYTES));
+        assertThat(network.getInsertedKeys().size())
+                .isBetween(chunkCount + (isChanged ? 500 : 0), chunkCount + (isChanged ? 500 : 2));
+        assertThat(state).isEmptyDirectory();
+    }
+
+    @Test
+    void fileThatChangesDuringItsUploadGetsNoLink() throws IOException {
+        Path file = Files.writeString(input.resolve("a.txt"), "old");
+        LocalSource source = new LocalSource(file, null);
+        Files.writeString(file, "longer");
+        assertThatThrownBy(() -> new Uploader(client, state, ProgressListener.NONE).upload(source))
+                .hasMessageContaining("changed");
+        assertThat(network.getInsertedKeys()).isEmpty();
+    }
+
+    @Test
+    void refusalOfALargeUploadIsReported() throws IOException {
+        Path file = Files.write(input.resolve("a.mp4"), video);
+        network.setPublisher(false);
+        assertFailure(Reason.NOT_PUBLISHER, () -> uploadPath(file));
+    }
+
+    private LinkTarget uploadPath(Path path) throws IOException {
+        return new LinkTarget(
+                new Uploader(client, state, ProgressListener.NONE).upload(new LocalSource(path, null)), "");
+    }
+
+    /** Maps each relative path to a hash of its bytes, or to 0 for a directory. */
+    private static Map<String, Integer> describeTree(Path root) throws IOException {
+        Map<String, Integer> tree = new TreeMap<>();
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                tree.put(
+                        root.relativize(path).toString(),
+                        Files.isDirectory(path) ? 0 : Arrays.hashCode(Files.readAllBytes(path)));
+            }
+        }
+        return tree;
+    }
+}

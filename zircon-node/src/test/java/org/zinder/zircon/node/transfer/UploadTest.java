@@ -1,0 +1,85 @@
+package org.zinder.zircon.node.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.core.file.ChunkCipher.BLOCK_BYTES;
+import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
+import static org.zinder.zircon.node.transfer.Transfers.createContent;
+import static org.zinder.zircon.node.transfer.Transfers.publishContent;
+import static org.zinder.zircon.node.transfer.Transfers.readContent;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.node.transfer.TransferException.Reason;
+
+class UploadTest {
+    private static final Metadata METADATA = Metadata.ofFile("a.pdf");
+    private static final int SAVED_BLOCK_COUNT = 100;
+
+    private final MemoryChunkNetwork network = new MemoryChunkNetwork();
+    private final FileService service = new FileService(network);
+    private final byte[] content = createContent(7_000_000);
+
+    @Test
+    void resumedUploadInsertsOnlyWhatWasMissing() throws IOException {
+        FileLink link = resumeUpload(interruptUpload());
+        assertThat(readContent(service, link)).isEqualTo(content);
+        // The interruption came before the last acknowledgement was processed.
+        assertThat(network.getInsertedKeys()).hasSize(229 + 1);
+    }
+
+    @Test
+    void changeAfterTheSavedPrefixIsPublished() throws IOException {
+        String token = interruptUpload();
+        content[content.length - 1]++;
+        assertThat(readContent(service, resumeUpload(token))).isEqualTo(content);
+    }
+
+    @Test
+    void changedOrShortenedPrefixIsRefused() {
+        String token = interruptUpload();
+        assertFailure(
+                Reason.CONTENT_CHANGED,
+                () -> service.publish(METADATA, new ByteArrayInputStream(content, 0, 10), null, token));
+        content[5]++;
+        assertFailure(Reason.CONTENT_CHANGED, () -> resumeUpload(token));
+    }
+
+    @Test
+    void noLinkIsIssuedUnlessEveryChunkIsSaved() {
+        for (int savedCount : new int[] {0, 227, 228}) {
+            network.limitInserts(savedCount);
+            assertFailure(Reason.RETRY_LATER, () -> publishContent(service, content));
+        }
+        network.setPublisher(false);
+        assertFailure(Reason.NOT_PUBLISHER, () -> publishContent(service, content));
+    }
+
+    private FileLink resumeUpload(String token) throws IOException {
+        return service.publish(METADATA, new ByteArrayInputStream(content), null, token);
+    }
+
+    private String interruptUpload() {
+        List<String> tokens = new ArrayList<>();
+        InputStream failure = new BlockInputStream() {
+            @Override
+            protected ByteBuffer readBlock() throws IOException {
+                tokens.add(service.getUploadProgress("id").orElseThrow().resumeToken());
+                throw new IOException("interrupted");
+            }
+        };
+        InputStream prefix = new ByteArrayInputStream(content, 0, SAVED_BLOCK_COUNT * BLOCK_BYTES);
+        assertThatThrownBy(() -> service.publish(METADATA, new SequenceInputStream(prefix, failure), "id", null))
+                .hasMessage("interrupted");
+        assertThat(service.getUploadProgress("id")).isEmpty();
+        return tokens.getFirst();
+    }
+}
