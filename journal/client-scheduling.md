@@ -1,0 +1,39 @@
+# Scheduling requests over tunnels
+
+## Problem
+
+A 7 MB document is 214 chunks behind one root chunk. One volunteer's uplink carries 70 chunks a second, so the file must
+be spread over tunnels whose round trips differ by a factor of four and whose relays sometimes coincide.
+
+All figures here are from the simulator on `reference`, with cold chunks, 500 to 1,000 documents a run, and the reader
+taking the first 214 of 228 chunks unless stated. The simulated transport was plain QUIC with an initial window of 32.
+
+## Each change by itself
+
+| Change | Nodes | Document p99 ms, before | After |
+|---|---|---|---|
+| First 214 of 228 chunks, instead of all of 214 | 2,000 | 3,223 | 2,695 |
+| A file may use 8 tunnels instead of 6 | 1,000 | 3,932 | 3,944 |
+| Two tunnels per guard, enforced | 1,000 | 3,697 | 2,673 |
+
+The second row was a wrong guess at the 3.9 s tail. Printing the arrival times of the slow documents showed a constant
+70 chunks a second from start to end, always at nodes that had joined last: they had built all 8 tunnels through the
+first guard that connected. The pool now builds through any guard that has fewer than two, and retires the surplus.
+
+## The initial window
+
+| Window per tunnel | 100 nodes, seed 1 | 100 nodes, seed 2 | 1,000 nodes | 400 nodes, `mixed` |
+|---|---|---|---|---|
+| 58 | 4,485 | 3,520 | 2,673 | 11,339 |
+| 28 | 3,501 | 3,594 | 2,881 | 9,712 |
+| 18 | 3,344 | 3,227 | 2,712 | 8,888 |
+
+I expected the largest window to win, since it sends the whole document at once. It assigns every chunk before anything
+is known about the tunnels, and the slowest one then decides. A window of 18 forces the file onto all 8 tunnels and lets
+the fast ones take the rest. Duplicating the last requests on idle tunnels was rejected on paper: a duplicate takes 0.75
+s, and the tails that remained were 0.3 to 0.5 s.
+
+## Queues must hold a window
+
+With the simulator's first limit of 1 MiB per link, relays dropped frames of a 2.9 MB window and 2 of 10 videos failed.
+The transport's limit per tunnel has to stay above the client's largest window.

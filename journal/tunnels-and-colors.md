@@ -1,0 +1,53 @@
+# Tunnels and colors
+
+## Problem
+
+No single node may know both who asked and who served. Freenet's own answer is a randomized hop limit on a greedy path.
+A static Monte Carlo model of the `reference` profile (converged topology, no queueing or hedging), made before any
+code, shows that this is not enough. "Linked" is the share of fetches in which one node is next to both ends.
+
+| Design | Nodes | Hops | p50 ms | p99 ms | Linked |
+|---|---|---|---|---|---|
+| Plain greedy routing | 48 | 1.0 | 113 | 353 | 100% |
+| Tunnel, then greedy | 48 | 5.0 | 655 | 1,542 | 6.5% |
+| Tunnel and colors | 48 | 5.0 | 655 | 1,541 | 0 |
+| Plain greedy routing | 40,000 | 3.4 | 459 | 976 | 13.3% |
+| Tunnel, then greedy | 40,000 | 7.4 | 998 | 1,932 | 0.008% |
+| Tunnel and colors | 40,000 | 7.9 | 1,067 | 2,068 | 0 |
+| The same without the middle | 40,000 | 6.9 | 927 | 1,929 | 0 |
+
+With a tunnel alone, the greedy path sometimes returns through the guard: about one chunk in every video. Colors exclude
+that by construction for half a hop. A tunnel that is only a random walk over long-lived links is one hop shorter, but a
+malicious exit named the reader in 54% of model trials, and 19% of tunnels had no valid exit at 32 nodes.
+
+## Decisions made while building it
+
+**One round trip, no third message.** With TLS inside the tunnel the reader must answer the exit, and a guard times that
+answer to learn how near she is. The first plan was to delay it artificially. With HPKE the reader's offer is a public
+key and the exit's answer completes the handshake, so there is nothing to time and nothing to delay.
+
+**Relays refuse loops too.** The first plan had only the owner abort a tunnel that returns to her. A guard could then
+send each offer back to its sender and read ownership from the refusal. Now every node refuses an offer that it carries.
+
+**Spare links.** A middle or exit that is looked up and dialed on demand costs a lookup and a handshake, twice per
+tunnel, just when a mass failure has broken most tunnels. Six pre-dialed spares per node, each used once, make a build
+one round trip, at the price of 12 more link ends per node.
+
+**Guards are drawn again while a network grows.** In a cluster that starts at once, the first nodes of each color became
+everybody's guards. Each guard is now redrawn with the share of new nodes when the size peak grows by half.
+
+**Four guards, not six.** Simulator, 100 nodes, `reference`, seeds 1 and 2, 500 documents and 8 videos each:
+
+| Guards | Document p99 ms | Video s, range |
+|---|---|---|
+| 4 | 3,895 and 4,230 | 33.9 to 47.3 |
+| 6 | 3,110 and 3,585 | 26.8 to 52.5 |
+
+Six are faster, but make it half again as likely that a given adversary is one of a reader's guards. The goals are met
+with four after the changes in [the client's entry](client-scheduling.md), so four it is.
+
+## Left open
+
+- A middle can answer the handshake itself and so act as an exit that knows the last stem node. That node is the guard
+  in half of the tunnels. It still does not learn the guard's clients. A second signature, by the middle, would close it.
+- A guard that breaks a tunnel and sees its neighbor build a new one at once may infer that the neighbor owned it.
