@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +21,9 @@ final class Database {
     /** The store stops growing when the file system has only this much left, so that the index can still commit. */
     static final long FREE_SPACE_RESERVE_BYTES = 64 << 20;
 
+    /** At one step a second, a store of 50 GB is audited once a day. */
+    static final int AUDITED_SLOTS_PER_STEP = 16;
+
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
     private final Path directory;
@@ -30,7 +34,11 @@ final class Database {
 
     private @Nullable ChunkIndex index;
     private boolean closed;
-    private boolean failing;
+
+    /** Starts anywhere, so that a node that restarts often still audits all of its slots. */
+    private long auditCursor = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+
+    private volatile boolean failing;
     private volatile boolean corrupt;
     private volatile boolean complete;
     private volatile Occupancy occupancy = Occupancy.EMPTY;
@@ -71,14 +79,19 @@ final class Database {
 
     /** If {@code failure} shows that the index is corrupt, the next {@link #runMaintenance} replaces it. */
     void reportFailure(Exception failure) {
-        if (SqlConnection.isCorruption(failure) && !corrupt) {
+        if (!SqlConnection.isCorruption(failure)) {
+            if (!failing) {
+                failing = true;
+                LOG.warn("The chunk store in {} has a disk error and will retry: {}", directory, failure.toString());
+            }
+        } else if (!corrupt) {
             corrupt = true;
             recordFault();
             LOG.warn("The chunk index in {} is corrupt and will be rebuilt: {}", directory, failure.toString());
         }
     }
 
-    /** Returns true once {@code changes} are durable. After false, none of them has taken effect. */
+    /** Returns true once {@code changes} are durable. After false they are rolled back. */
     synchronized boolean commitChanges(Changes changes) {
         if (!isComplete()) {
             return false;
@@ -87,14 +100,14 @@ final class Database {
             runTransaction(changes);
             return true;
         } catch (IOException | SQLException | RuntimeException e) {
-            handleFailure(e);
+            reportFailure(e);
             return false;
         } finally {
             updateSlotLimit();
         }
     }
 
-    /** Does a bounded amount of recovery or compaction, and returns whether to call it again at once. */
+    /** Does a bounded amount of recovery, auditing or compaction, and returns whether to call it again at once. */
     synchronized boolean runMaintenance() {
         if (closed) {
             return false;
@@ -107,12 +120,14 @@ final class Database {
                 occupancy = Occupancy.EMPTY;
                 corrupt = false;
             }
-            if (index == null) {
-                openIndex();
+            ChunkIndex writer = index == null ? openIndex() : index;
+            if (!complete) {
+                return indexRecords();
             }
-            return complete ? compactSlots() : indexRecords();
+            auditIndex(writer);
+            return compactSlots();
         } catch (IOException | SQLException | RuntimeException e) {
-            handleFailure(e);
+            reportFailure(e);
             // A fresh index that is corrupt again means a failing disk, which must not cause a busy loop.
             return corrupt && !replacesIndex;
         } finally {
@@ -126,7 +141,7 @@ final class Database {
         slots.close();
     }
 
-    private void openIndex() throws IOException, SQLException {
+    private ChunkIndex openIndex() throws IOException, SQLException {
         ChunkIndex opened = ChunkIndex.openWriter(directory);
         index = opened;
         try {
@@ -137,6 +152,7 @@ final class Database {
             for (IndexReader reader : readers) {
                 reader.replaceIndex(new ChunkIndex(directory));
             }
+            return opened;
         } catch (IOException | SQLException e) {
             closeIndex();
             throw e;
@@ -164,6 +180,13 @@ final class Database {
             LOG.info("The chunk store holds {} chunks", getChunkCount());
         }
         return !complete || needsCompaction();
+    }
+
+    /** SQLite has no page checksums, so one flipped bit can hide keys from lookups without causing an error. */
+    private void auditIndex(ChunkIndex writer) throws SQLException {
+        long startSlot = auditCursor % Math.max(1, occupancy.slotCount());
+        auditCursor = Math.min(startSlot + AUDITED_SLOTS_PER_STEP, occupancy.slotCount());
+        writer.auditSlots(startSlot, auditCursor);
     }
 
     private boolean compactSlots() throws IOException, SQLException {
@@ -196,14 +219,6 @@ final class Database {
         if (failing) {
             failing = false;
             LOG.info("The chunk store in {} can write again", directory);
-        }
-    }
-
-    private void handleFailure(Exception failure) {
-        reportFailure(failure);
-        if (!failing && !SqlConnection.isCorruption(failure)) {
-            failing = true;
-            LOG.warn("The chunk store in {} cannot write and will retry: {}", directory, failure.toString());
         }
     }
 

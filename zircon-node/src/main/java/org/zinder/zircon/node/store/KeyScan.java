@@ -41,7 +41,7 @@ final class KeyScan {
         }
         keys.forEach(visitor);
         remainingCount -= keys.size();
-        if (keys.size() == pageSize) {
+        if (keys.size() >= pageSize) {
             return remainingCount <= 0;
         }
         if (!wrapsAround) {

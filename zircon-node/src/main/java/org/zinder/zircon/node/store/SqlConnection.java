@@ -1,6 +1,5 @@
 package org.zinder.zircon.node.store;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -14,7 +13,6 @@ import java.util.Set;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
-import org.sqlite.SQLiteJDBCLoader;
 
 /** One SQLite connection with cached statements and the store's durability settings. For one thread at a time. */
 final class SqlConnection implements AutoCloseable {
@@ -47,17 +45,6 @@ final class SqlConnection implements AutoCloseable {
         config.setGetGeneratedKeys(false);
         // The driver reads a question mark in a plain path as the start of its options. A URI escapes it.
         connection = config.createConnection("jdbc:sqlite:" + file.toUri());
-    }
-
-    /** Fails at start-up, since unlike a disk fault a library that cannot load is permanent. */
-    static void loadNativeLibrary() throws IOException {
-        try {
-            SQLiteJDBCLoader.initialize();
-        } catch (Exception e) {
-            throw new IOException(
-                    "cannot load SQLite's native library; java.io.tmpdir must be writable, have free space and allow execution",
-                    e);
-        }
     }
 
     static boolean isCorruption(Exception failure) {

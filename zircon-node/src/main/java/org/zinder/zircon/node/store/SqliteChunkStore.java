@@ -25,7 +25,7 @@ import org.zinder.zircon.core.model.StampedChunk;
  * found, refuses changes, and counts every other answer as a fault.
  */
 public final class SqliteChunkStore implements ChunkStore, Closeable {
-    /** How often a poll of the capacity measures the free space and retries a failed recovery. */
+    /** How often a poll of the capacity measures the free space, audits the index and retries a failed recovery. */
     private static final long MAINTENANCE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A rebuild of up to 128 MiB finishes inside {@link #open}. A longer one continues in the background. */
@@ -63,7 +63,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
      */
     public static SqliteChunkStore open(Path directory, long quotaBytes, Executor ioExecutor, Executor nodeThread)
             throws IOException {
-        SqlConnection.loadNativeLibrary();
+        SqliteLibrary.load();
         StoreLayout.prepareDirectory(directory);
         return new SqliteChunkStore(directory, new SlotFile(directory), quotaBytes, ioExecutor, nodeThread);
     }

@@ -37,9 +37,9 @@ final class Transaction {
     boolean putChunk(StampedChunk stampedChunk, long slotLimit) throws IOException, SQLException {
         OptionalLong existingSlot = index.findSlot(stampedChunk.getKey());
         if (existingSlot.isPresent()) {
-            StampedChunk stored = slots.read(existingSlot.getAsLong());
-            if (stored != null && stored.getKey().equals(stampedChunk.getKey())) {
-                // The page cache may hold bytes whose fsync failed. Writing them again puts them under this commit's.
+            StampedChunk stored = slots.readVerified(existingSlot.getAsLong(), stampedChunk.getKey());
+            if (stored != null) {
+                // The page cache may hold bytes whose fsync failed. Writing them again makes this fsync cover them.
                 writeRecord(existingSlot.getAsLong(), stored);
                 return true;
             }

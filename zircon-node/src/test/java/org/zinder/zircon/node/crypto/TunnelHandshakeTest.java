@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
@@ -158,7 +159,7 @@ class TunnelHandshakeTest {
     }
 
     static Authority createAuthority() {
-        return Authority.createInMemory(List.of(new InetSocketAddress("127.0.0.1", 7000)), 12);
+        return Authority.createInMemory(List.of(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 7000)), 12);
     }
 
     private Credentials mintCredentials(Role role) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.zinder.zircon.node.identity.InviteTest.SEEDS;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +78,10 @@ class AuthorityTest {
         assertRejected(() -> Authority.create(directory, SEEDS, 6), "4, 8 or 12, got 6");
         assertRejected(() -> Authority.create(directory, SEEDS, 16), "got 16");
         assertRejected(() -> Authority.create(directory, List.of(), 12), "seeds");
-        assertRejected(() -> Authority.create(directory, List.of(new InetSocketAddress("127.0.0.1", 0)), 12), "port");
+        assertRejected(
+                () -> Authority.create(
+                        directory, List.of(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0)), 12),
+                "port");
         assertRejected(() -> Authority.load(directory), "zircon network init");
         assertRejected(() -> Authority.createInMemory(SEEDS, 12).mintInvites(Role.READER, 0), "invite count");
         assertThat(directory).isEmptyDirectory();

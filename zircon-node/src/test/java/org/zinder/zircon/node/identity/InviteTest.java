@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Named.named;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -33,7 +34,8 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Sha256;
 
 class InviteTest {
-    static final List<InetSocketAddress> SEEDS = List.of(new InetSocketAddress("127.0.0.1", 7000));
+    static final List<InetSocketAddress> SEEDS =
+            List.of(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 7000));
 
     private static final String FIXTURE = readFixture("invite-v1.txt");
     private static final int BODY_INDEX = FIXTURE.indexOf("INVITE-----\n") + "INVITE-----\n".length();
@@ -55,7 +57,8 @@ class InviteTest {
     @ParameterizedTest
     @EnumSource
     void inviteSurvivesAFileAndOnlyPublishersHoldTheStampKey(Role role, @TempDir Path directory) throws IOException {
-        List<InetSocketAddress> seeds = List.of(SEEDS.getFirst(), new InetSocketAddress("::1", 65_535));
+        List<InetSocketAddress> seeds =
+                List.of(SEEDS.getFirst(), new InetSocketAddress(InetAddress.ofLiteral("::1"), 65_535));
         Invite minted = Authority.createInMemory(seeds, 8).mintInvite(role);
         minted.write(directory.resolve("invite"));
 

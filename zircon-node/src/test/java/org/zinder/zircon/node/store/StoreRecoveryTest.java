@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinder.zircon.node.store.StoreHarness.copyFiles;
 import static org.zinder.zircon.node.store.StoreHarness.createChunk;
@@ -12,11 +13,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.StampedChunk;
 
 class StoreRecoveryTest {
@@ -136,6 +139,73 @@ class StoreRecoveryTest {
                 }
                 harness.assertHoldsExactly(CHUNKS);
             }
+        }
+    }
+
+    @Test
+    void flippedBitsInTheIndexGiveNoWrongChunkAndNoFalseAcknowledgement() throws IOException {
+        List<StampedChunk> chunks = CHUNKS.subList(0, 40);
+        try (StoreHarness harness = new StoreHarness(directory)) {
+            harness.writeAll(chunks);
+            harness.deleteChunk(chunks.getFirst().getKey());
+        }
+        byte[] original = Files.readAllBytes(directory.resolve(StoreLayout.INDEX_FILE_NAME));
+        int[] usedOffsets = IntStream.range(0, original.length)
+                .filter(offset -> original[offset] != 0)
+                .toArray();
+        Random random = new Random(1);
+        for (int trial = 0; trial < 60; trial++) {
+            Path copy = copyFiles(directory, copies);
+            byte[] damaged = original.clone();
+            int offset = usedOffsets[random.nextInt(usedOffsets.length)];
+            damaged[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            Files.write(copy.resolve(StoreLayout.INDEX_FILE_NAME), damaged);
+            try (StoreHarness harness = new StoreHarness(copy)) {
+                // Any change runs a step of the audit.
+                for (int step = 0; step <= chunks.size() / Database.AUDITED_SLOTS_PER_STEP + 1; step++) {
+                    harness.deleteChunk(NEW_CHUNK.getKey());
+                }
+                // Scrubbing reads every listed key, and repair then writes what is missing.
+                for (ChunkKey key : harness.listKeys(Arc.WHOLE_RING, Integer.MAX_VALUE)) {
+                    assertThat(harness.readChunk(key))
+                            .matches(chunk -> chunk == null || chunk.getKey().equals(key));
+                }
+                List<StampedChunk> missing = chunks.stream()
+                        .filter(chunk -> harness.readChunk(chunk.getKey()) == null)
+                        .toList();
+                assertThat(missing)
+                        .as("offset %d", offset)
+                        .allMatch(chunk -> harness.writeChunk(chunk) || harness.writeChunk(chunk));
+                assertThat(chunks)
+                        .as("offset %d", offset)
+                        .allMatch(chunk -> chunk.equals(harness.readChunk(chunk.getKey())));
+            }
+            for (Path file : StoreHarness.listFiles(copy)) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    @Test
+    void auditFindsKeysThatAFlippedBitHidesFromLookups() throws IOException {
+        List<StampedChunk> chunks = CHUNKS.subList(0, 40);
+        try (StoreHarness harness = new StoreHarness(directory)) {
+            harness.writeAll(chunks);
+        }
+        Path indexFile = directory.resolve(StoreLayout.INDEX_FILE_NAME);
+        byte[] bytes = Files.readAllBytes(indexFile);
+        ChunkKey medianKey =
+                chunks.stream().map(StampedChunk::getKey).sorted().toList().get(19);
+        int keyOffset = new String(bytes, ISO_8859_1).indexOf(new String(medianKey.toBytes(), ISO_8859_1));
+        // The column's type changes from BLOB to TEXT, which sorts first and misleads every binary search.
+        bytes[keyOffset - 2] ^= 1;
+        Files.write(indexFile, bytes);
+        try (StoreHarness harness = new StoreHarness(directory)) {
+            for (int step = 0; step <= chunks.size() / Database.AUDITED_SLOTS_PER_STEP + 1; step++) {
+                harness.deleteChunk(NEW_CHUNK.getKey());
+            }
+            assertThat(harness.store.getFaultCount()).isOne();
+            harness.assertHoldsExactly(chunks);
         }
     }
 

@@ -1,0 +1,52 @@
+package org.zinder.zircon.node.store;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteJDBCLoader;
+
+/**
+ * Loads SQLite's native library. The driver extracts 1 MB into the temporary directory and deletes it only at a normal
+ * exit, so every killed node would leave a copy. Deleting it right after loading avoids that.
+ */
+final class SqliteLibrary {
+    private static final Logger LOG = LoggerFactory.getLogger(SqliteLibrary.class);
+    private static final String DIRECTORY_PROPERTY = "org.sqlite.tmpdir";
+
+    private static boolean loaded;
+
+    private SqliteLibrary() {}
+
+    static synchronized void load() throws IOException {
+        if (loaded) {
+            return;
+        }
+        Path directory = Files.createTempDirectory("zircon-sqlite");
+        System.setProperty(DIRECTORY_PROPERTY, directory.toString());
+        try {
+            loaded = SQLiteJDBCLoader.initialize();
+        } catch (Exception e) {
+            throw new IOException(
+                    "cannot load SQLite's native library from " + directory.getParent()
+                            + "; java.io.tmpdir needs free space and must allow execution",
+                    e);
+        } finally {
+            System.clearProperty(DIRECTORY_PROPERTY);
+            deleteDirectory(directory);
+        }
+    }
+
+    private static void deleteDirectory(Path directory) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+            Files.delete(directory);
+        } catch (IOException e) {
+            LOG.debug("Cannot delete the loaded library, which is expected on Windows", e);
+        }
+    }
+}
