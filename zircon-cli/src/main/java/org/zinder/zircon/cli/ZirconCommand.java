@@ -75,6 +75,8 @@ public final class ZirconCommand {
         subcommands.put("bench", BenchCommand.class);
 
         // Simulation.
+        subcommands.put("simulate", SimulateCommand.class);
+        subcommands.put("plot", PlotCommand.class);
 
         // Shell integration.
         subcommands.put("completion", CompletionCommand.class);

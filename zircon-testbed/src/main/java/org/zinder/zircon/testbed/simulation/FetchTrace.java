@@ -23,7 +23,10 @@ record FetchTrace(Origin origin, int hopCount) {
     static @Nullable FetchTrace traceSeal(NodeProcess process, TunnelMessage message) {
         if (message instanceof TunnelMessage.Submit submit && submit.operation() instanceof Operation.Fetch fetch) {
             process.shard.statistics.tracedFetchCount++;
-            return new FetchTrace(new Origin(fetch.key(), process.node.getAddressHandlers(), new AtomicBoolean()), 0);
+            return new FetchTrace(
+                    new Origin(
+                            fetch.key(), process.node.getAddressHandlers(), process.getNanoTime(), new AtomicBoolean()),
+                    0);
         }
         FetchTrace current = process.shard.currentTrace;
         if (current != null
@@ -39,15 +42,15 @@ record FetchTrace(Origin origin, int hopCount) {
     static void traceOpen(NodeProcess process, @Nullable FetchTrace trace) {
         process.shard.currentTrace = trace;
         if (trace != null) {
+            process.receivedTraces.addTrace(trace, process.getNanoTime());
             trace.checkKeyReceiver(process.node, process.shard.statistics);
         }
     }
 
     /** Checks a message that {@code sender} sends, and returns the trace that its delivery runs under. */
     static @Nullable FetchTrace traceSend(NodeProcess sender, SimulatedNode receiver, Message message) {
-        FetchTrace current = sender.shard.currentTrace;
         if (!(message instanceof Message.Request request)) {
-            return current;
+            return sender.shard.currentTrace;
         }
         if (request.query() instanceof Query.OpenTunnel open
                 && SimulatedCryptography.revealReader(open.handshakeOffer()) == sender.node) {
@@ -57,7 +60,8 @@ record FetchTrace(Origin origin, int hopCount) {
         if (key == null) {
             return null;
         }
-        if (current == null || !current.origin.key.equals(key)) {
+        FetchTrace current = sender.receivedTraces.findTrace(key);
+        if (current == null) {
             sender.shard.statistics.untracedRequestCount++;
             return null;
         }
@@ -81,5 +85,5 @@ record FetchTrace(Origin origin, int hopCount) {
     }
 
     /** {@code addressHandlers} is the reader and the first nodes of its tunnels. */
-    record Origin(ChunkKey key, List<SimulatedNode> addressHandlers, AtomicBoolean linked) {}
+    record Origin(ChunkKey key, List<SimulatedNode> addressHandlers, long startNanos, AtomicBoolean linked) {}
 }

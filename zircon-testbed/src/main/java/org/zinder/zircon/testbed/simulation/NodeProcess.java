@@ -15,6 +15,7 @@ final class NodeProcess implements Scheduler {
     final Shard events;
     final SplittableRandom networkRandom;
     final Uplink uplink;
+    final ReceivedTraces receivedTraces = new ReceivedTraces();
     final SimulatedTransport transport;
 
     private final List<ProcessEvent> postponedEvents = new ArrayList<>();

@@ -46,6 +46,8 @@ public final class SimulatedCryptography implements Cryptography {
     public Handshake startHandshake() {
         Offer offer = new Offer(process.node, process.networkRandom.nextLong());
         return new Handshake() {
+            private boolean finished;
+
             @Override
             public Opaque getOffer() {
                 return offer;
@@ -53,11 +55,14 @@ public final class SimulatedCryptography implements Cryptography {
 
             @Override
             public @Nullable Established finish(Opaque answer) {
-                return answer instanceof Channel channel
-                                && channel.offer.equals(offer)
-                                && channel.exit.role() != Role.READER
-                        ? new Established(channel.exit, new ChannelEnd(channel, true))
-                        : null;
+                if (finished
+                        || !(answer instanceof Channel channel)
+                        || !channel.offer.equals(offer)
+                        || channel.exit.role() == Role.READER) {
+                    return null;
+                }
+                finished = true;
+                return new Established(channel.exit, new ChannelEnd(channel, true));
             }
         };
     }

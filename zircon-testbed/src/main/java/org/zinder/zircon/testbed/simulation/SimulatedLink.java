@@ -10,6 +10,7 @@ import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.wire.MessageCodec;
 import org.zinder.zircon.testbed.simulation.engine.Event;
@@ -150,7 +151,9 @@ final class SimulatedLink implements Link {
         int packetCount = PacketModel.getPacketCount(delivery.sizeBytes);
         long arrivalNanos = departureNanos + roundTripNanos / 2 + drawLossDelayNanos(packetCount);
         if (packetCount > 1) {
-            arrivalNanos += getSlowStartDelayNanos(delivery.sizeBytes, departureNanos);
+            // A repair copy may leave far in the future, which must not move the congestion window's round.
+            long sendNanos = delivery.trafficClass == TrafficClass.REPAIR ? process.getNanoTime() : departureNanos;
+            arrivalNanos += getSlowStartDelayNanos(delivery.sizeBytes, sendNanos);
         }
         if (delivery.trafficClass == TrafficClass.CONTROL) {
             arrivalNanos = Math.max(arrivalNanos, lastControlArrivalNanos + 1);
@@ -171,6 +174,9 @@ final class SimulatedLink implements Link {
         if (heldDeliveries != null) {
             heldDeliveries.add(delivery);
         } else if (delivery.serializationNanos == 0 || process.transport.passDownlink(delivery)) {
+            if (delivery.message instanceof Message.Request request) {
+                noteRequest(request, delivery.trace);
+            }
             process.node.network.observeDelivery(remoteNode, process.node, delivery.message);
             Objects.requireNonNull(listener, "the link has no listener").onMessage(delivery.message);
         }
@@ -210,6 +216,14 @@ final class SimulatedLink implements Link {
     void abandon() {
         closed = true;
         process.events.post(remoteShardIndex, new SilenceNotice(remoteEnd), process.getNanoTime() + roundTripNanos / 2);
+    }
+
+    private void noteRequest(Message.Request request, @Nullable FetchTrace trace) {
+        if (trace != null) {
+            process.receivedTraces.addTrace(trace, process.getNanoTime());
+        } else if (request.query() instanceof StorageQuery.Pull pull) {
+            process.uplink.repairUploads.notePull(this, request.requestId(), pull.critical());
+        }
     }
 
     private boolean isInboundBlocked() {

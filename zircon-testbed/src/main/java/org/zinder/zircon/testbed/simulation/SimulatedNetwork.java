@@ -8,12 +8,14 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.ChunkSession;
@@ -73,6 +75,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     private @Nullable MessageObserver observer;
     private BiFunction<SimulatedNode, Host, Host> hostWrapper = (_, host) -> host;
     private ToLongFunction<ChunkKey> chunkCostFunction = _ -> Chunk.SIZE_BYTES;
+    private UnaryOperator<NodeSettings> settingsOperator = UnaryOperator.identity();
     private BitSet cutOffIndices = new BitSet();
     private PartitionDirection partitionDirection = PartitionDirection.BOTH;
 
@@ -123,6 +126,11 @@ public final class SimulatedNetwork implements AutoCloseable {
     /** Sets k for every later start. */
     public void setReplicaCount(int replicaCount) {
         this.replicaCount = replicaCount;
+    }
+
+    /** Changes the settings of every later start, such as the repair policy or the size of the path cache. */
+    public void setSettingsOperator(UnaryOperator<NodeSettings> settingsOperator) {
+        this.settingsOperator = settingsOperator;
     }
 
     public void setObserver(@Nullable MessageObserver observer) {
@@ -307,8 +315,9 @@ public final class SimulatedNetwork implements AutoCloseable {
         return index >= 0 && index < nodes.size() && address.getPort() == SimulatedNode.PORT ? nodes.get(index) : null;
     }
 
-    NodeSettings createSettings(SimulatedNode node) {
-        return new NodeSettings(node.getMember(), seeds, replicaCount);
+    NodeSettings createSettings(SimulatedNode node, @Nullable List<InetSocketAddress> ownSeeds) {
+        return settingsOperator.apply(
+                new NodeSettings(node.getMember(), Objects.requireNonNullElse(ownSeeds, seeds), replicaCount));
     }
 
     Host wrapHost(SimulatedNode node, Host host) {

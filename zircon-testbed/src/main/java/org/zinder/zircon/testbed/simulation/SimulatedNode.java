@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.ProtocolNode;
+import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
@@ -38,11 +39,14 @@ public final class SimulatedNode {
     private final SplittableRandom random;
     private final MemoryStateStore stateStore = new MemoryStateStore();
     private final MemoryChunkStore chunkStore;
+    private ChunkStore chunkStoreView;
+    private @Nullable List<InetSocketAddress> seeds;
     private UnaryOperator<Host> hostWrapper = UnaryOperator.identity();
     private List<SimulatedNode> addressHandlers = List.of(this);
     private @Nullable NodeProcess process;
     private @Nullable ProtocolNode protocolNode;
-    private long repairBytesOfPastProcesses;
+    private long startNanos;
+    private long repairBytes;
 
     SimulatedNode(
             SimulatedNetwork network,
@@ -59,6 +63,7 @@ public final class SimulatedNode {
         this.address = SimulatedAddresses.createAddress(index);
         this.random = random;
         this.chunkStore = new MemoryChunkStore(DEFAULT_CAPACITY_BYTES, network::getChunkCostBytes);
+        this.chunkStoreView = chunkStore;
     }
 
     public int getIndex() {
@@ -107,9 +112,28 @@ public final class SimulatedNode {
                 .toList();
     }
 
+    /** The time at which the current or last process started. */
+    public long getStartNanos() {
+        return startNanos;
+    }
+
     /** The repair bytes that all processes of this node have sent, with headers and retransmissions. */
     public long getRepairBytes() {
-        return repairBytesOfPastProcesses + (process == null ? 0 : process.uplink.getRepairBytes());
+        return repairBytes;
+    }
+
+    public StateStore getStateStore() {
+        return stateStore;
+    }
+
+    /** Replaces the network's seeds in this node's invite. */
+    public void setSeeds(List<SimulatedNode> seedNodes) {
+        seeds = seedNodes.stream().map(SimulatedNode::getAddress).toList();
+    }
+
+    /** Gives every later process {@code view}, which should delegate to {@link #getChunkStore}, as its store. */
+    public void setChunkStoreView(ChunkStore view) {
+        chunkStoreView = view;
     }
 
     /** Wraps the host of every later start, after the network's wrapper. */
@@ -120,7 +144,7 @@ public final class SimulatedNode {
     /** Starts a process on the current disk. */
     public void start() {
         Host host = startHost();
-        protocolNode = new ProtocolNode(host, network.createSettings(this));
+        protocolNode = new ProtocolNode(host, network.createSettings(this, seeds));
         protocolNode.start();
     }
 
@@ -130,15 +154,16 @@ public final class SimulatedNode {
             throw new IllegalStateException(this + " is already started");
         }
         process = new NodeProcess(this, random.split());
+        startNanos = process.getNanoTime();
         chunkStore.attach(process);
         Cryptography cryptography = new SimulatedCryptography(process);
-        Host host = new Host(process, random.split(), process.transport, cryptography, chunkStore, stateStore);
+        Host host = new Host(process, random.split(), process.transport, cryptography, chunkStoreView, stateStore);
         return hostWrapper.apply(network.wrapHost(this, host));
     }
 
     /** Ends the process silently. Its peers find out by timeout. */
     public void crash() {
-        repairBytesOfPastProcesses = getRepairBytes();
+
         getProcess().setState(State.OFFLINE);
         getProcess().transport.discardLinks();
         process = null;
@@ -196,6 +221,11 @@ public final class SimulatedNode {
     @Nullable
     NodeProcess findRunningProcess() {
         return process != null && process.isRunning() ? process : null;
+    }
+
+    void addRepairBytes(long byteCount) {
+        repairBytes += byteCount;
+        shard.statistics.repairBytes += byteCount;
     }
 
     void refreshOutages() {

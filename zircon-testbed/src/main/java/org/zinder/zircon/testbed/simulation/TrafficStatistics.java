@@ -18,13 +18,18 @@ public final class TrafficStatistics {
     long tracedFetchCount;
     long linkedFetchCount;
     long untracedRequestCount;
+    long repairBytes;
 
     private final Map<Class<?>, Volume> volumeByType = new IdentityHashMap<>();
     private final long[] fetchCountByHopCount = new long[MAX_HOP_COUNT + 1];
     private long refusedMessageCount;
+    private double maxRepairShare;
+    private double maxRoutineRepairShare;
 
     public void add(TrafficStatistics other) {
         dialCount += other.dialCount;
+        repairBytes += other.repairBytes;
+        recordRepairShare(other.maxRepairShare, other.maxRoutineRepairShare);
         tracedFetchCount += other.tracedFetchCount;
         linkedFetchCount += other.linkedFetchCount;
         untracedRequestCount += other.untracedRequestCount;
@@ -50,6 +55,21 @@ public final class TrafficStatistics {
     /** Requests for a key that no sealed fetch caused. The trace check cannot vouch for them, so 0 is expected. */
     public long getUntracedRequestCount() {
         return untracedRequestCount;
+    }
+
+    /** Uploaded repair traffic: copies and reconciliation, with packet headers and retransmissions. */
+    public long getRepairBytes() {
+        return repairBytes;
+    }
+
+    /** The largest share of its uplink that any node spent on repair copies in an interval of 10 s. */
+    public double getMaxRepairShare() {
+        return maxRepairShare;
+    }
+
+    /** As {@link #getMaxRepairShare}, for the copies that were not pulled as critical. */
+    public double getMaxRoutineRepairShare() {
+        return maxRoutineRepairShare;
     }
 
     /** Messages that a full uplink queue refused. */
@@ -88,6 +108,11 @@ public final class TrafficStatistics {
         } else {
             refusedMessageCount++;
         }
+    }
+
+    void recordRepairShare(double share, double routineShare) {
+        maxRepairShare = Math.max(maxRepairShare, share);
+        maxRoutineRepairShare = Math.max(maxRoutineRepairShare, routineShare);
     }
 
     void recordHopCount(int hopCount) {

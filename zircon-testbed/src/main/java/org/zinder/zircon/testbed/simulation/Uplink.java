@@ -6,41 +6,58 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 
 /**
  * One node's upload capacity. Control messages and single packets pass at once and charge their time to the chunks that
- * wait. Chunks go one at a time, by strict priority of class and round-robin among the links of a class.
+ * wait. Chunks go one at a time, by strict priority of class and round-robin among the flows of a class.
  */
 final class Uplink {
-    /** A link refuses a chunk while this many bytes of the same class wait on it. */
-    static final int MAX_QUEUED_BYTES_PER_LINK_AND_CLASS = 1 << 20;
+    /** A chunk is refused while this many bytes wait in its flow: one tunnel, or one class of a link. */
+    static final int MAX_QUEUED_BYTES_PER_FLOW = 3 << 20;
+
+    /** A chunk is refused while this many bytes wait in all flows. */
+    static final int MAX_QUEUED_BYTES = 16 << 20;
+
+    private static final long NO_TUNNEL = Long.MIN_VALUE;
 
     /** The uplink refuses a small message while the earlier ones need longer than this. */
     private static final long MAX_SMALL_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     final double lossBurstLength;
+    final RepairUploads repairUploads;
 
     private final NodeProcess process;
     private final double nanosPerByte;
 
-    /** The links with waiting chunks: by class, and within a class in the order of their turns. */
+    /** The flows with waiting chunks: by class, and within a class in the order of their turns. */
     private final List<Flow> flows = new ArrayList<>();
 
     private long smallBusyUntilNanos;
     private long busyUntilNanos;
-    private long repairBytes;
+    private int queuedBytes;
 
     Uplink(NodeProcess process) {
         this.process = process;
         NodeConditions conditions = process.node.getConditions();
         this.nanosPerByte = 1e9 / conditions.uplinkBytesPerSecond();
+        this.repairUploads = new RepairUploads(process);
         this.lossBurstLength = conditions.meanLossBurstLength();
     }
 
     /** Returns false if the queue is full. */
     boolean enqueue(SimulatedLink link, Delivery delivery) {
         long nowNanos = process.getNanoTime();
+        if (delivery.message instanceof Message.Response response
+                && repairUploads.takePull(link, response) instanceof RepairUploads.PendingPull pull
+                && response.answer() instanceof StorageAnswer.Copy(StampedChunk copy)) {
+            transmitCopy(link, delivery, pull, process.node.network.getChunkCostBytes(copy.getKey()));
+            return true;
+        }
         if (delivery.sizeBytes <= PacketModel.PAYLOAD_BYTES || delivery.trafficClass == TrafficClass.CONTROL) {
             return transmitSmall(link, delivery, nowNanos);
         }
@@ -51,8 +68,11 @@ final class Uplink {
             }
             process.schedule(busyUntilNanos - nowNanos, this::transmitNextChunk);
         }
-        Flow flow = findOrAddFlow(link, delivery.trafficClass);
-        if (flow.queuedBytes >= MAX_QUEUED_BYTES_PER_LINK_AND_CLASS) {
+        if (queuedBytes >= MAX_QUEUED_BYTES) {
+            return false;
+        }
+        Flow flow = findOrAddFlow(link, delivery);
+        if (flow.queuedBytes >= MAX_QUEUED_BYTES_PER_FLOW) {
             return false;
         }
         flow.deliveries.add(delivery);
@@ -60,16 +80,16 @@ final class Uplink {
         return true;
     }
 
-    /** The bytes of {@link TrafficClass#REPAIR} that this process has sent, with headers and retransmissions. */
-    long getRepairBytes() {
-        return repairBytes;
+    private void transmitCopy(SimulatedLink link, Delivery delivery, RepairUploads.PendingPull pull, long costBytes) {
+        double chunkCount = (double) costBytes / Chunk.SIZE_BYTES;
+        link.propagate(delivery, repairUploads.addCopy(pull, chargeTransmission(link, delivery, chunkCount)));
     }
 
     private boolean transmitSmall(SimulatedLink link, Delivery delivery, long nowNanos) {
         if (smallBusyUntilNanos - nowNanos > MAX_SMALL_BACKLOG_NANOS) {
             return false;
         }
-        long durationNanos = chargeTransmission(link, delivery);
+        long durationNanos = chargeTransmission(link, delivery, 1);
         smallBusyUntilNanos = Math.max(smallBusyUntilNanos, nowNanos) + durationNanos;
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + durationNanos;
         link.propagate(delivery, smallBusyUntilNanos);
@@ -77,22 +97,25 @@ final class Uplink {
     }
 
     private void transmitChunk(SimulatedLink link, Delivery delivery) {
-        long durationNanos = chargeTransmission(link, delivery);
-        busyUntilNanos = Math.max(busyUntilNanos, process.getNanoTime()) + durationNanos;
+        long durationNanos = chargeTransmission(link, delivery, 1);
+        long earliestNanos = process.getNanoTime() + repairUploads.yieldUplink(durationNanos);
+        busyUntilNanos = Math.max(busyUntilNanos, earliestNanos) + durationNanos;
         delivery.serializationNanos = (int) durationNanos;
         link.propagate(delivery, busyUntilNanos);
     }
 
-    private long chargeTransmission(SimulatedLink link, Delivery delivery) {
-        double wireBytes = PacketModel.getWireBytes(delivery.sizeBytes) / (1 - link.getLossRate());
+    private long chargeTransmission(SimulatedLink link, Delivery delivery, double weight) {
+        double wireBytes = weight * PacketModel.getWireBytes(delivery.sizeBytes) / (1 - link.getLossRate());
         if (delivery.trafficClass == TrafficClass.REPAIR) {
-            repairBytes += (long) wireBytes;
+            process.node.addRepairBytes((long) wireBytes);
         }
         return (long) (wireBytes * nanosPerByte);
     }
 
     private void transmitNextChunk() {
-        flows.removeIf(flow -> flow.link.isClosed());
+        while (!flows.isEmpty() && flows.getFirst().link.isClosed()) {
+            queuedBytes -= flows.removeFirst().queuedBytes;
+        }
         if (flows.isEmpty()) {
             return;
         }
@@ -108,13 +131,17 @@ final class Uplink {
         }
     }
 
-    private Flow findOrAddFlow(SimulatedLink link, TrafficClass trafficClass) {
+    private Flow findOrAddFlow(SimulatedLink link, Delivery delivery) {
+        TrafficClass trafficClass = delivery.trafficClass;
+        long tunnelKey = delivery.message instanceof Message.TunnelFrame frame
+                ? 2L * frame.tunnelId() + (frame.towardExit() ? 1 : 0)
+                : NO_TUNNEL;
         for (Flow flow : flows) {
-            if (flow.link == link && flow.trafficClass == trafficClass) {
+            if (flow.link == link && flow.trafficClass == trafficClass && flow.tunnelKey == tunnelKey) {
                 return flow;
             }
         }
-        Flow flow = new Flow(link, trafficClass);
+        Flow flow = new Flow(link, trafficClass, tunnelKey);
         addFlow(flow);
         return flow;
     }
@@ -127,20 +154,23 @@ final class Uplink {
         flows.add(index, flow);
     }
 
-    private static final class Flow {
+    private final class Flow {
         final SimulatedLink link;
         final TrafficClass trafficClass;
+        final long tunnelKey;
         final Queue<Delivery> deliveries = new ArrayDeque<>(4);
         int queuedBytes;
 
-        Flow(SimulatedLink link, TrafficClass trafficClass) {
+        Flow(SimulatedLink link, TrafficClass trafficClass, long tunnelKey) {
             this.link = link;
+            this.tunnelKey = tunnelKey;
             this.trafficClass = trafficClass;
         }
 
         void addQueuedBytes(int sizeBytes) {
             queuedBytes += sizeBytes;
             link.queuedBytes += sizeBytes;
+            Uplink.this.queuedBytes += sizeBytes;
         }
     }
 }

@@ -1,0 +1,36 @@
+package org.zinder.zircon.testbed.simulation.report;
+
+import org.jspecify.annotations.Nullable;
+
+/** One minute of a run, for the main side of a partition. A figure without samples is null. */
+public record MinuteReport(
+        int minute,
+        long fetchCount,
+        long retryLaterCount,
+        @Nullable Double chunkP50Millis,
+        @Nullable Double chunkP99Millis,
+        @Nullable Double chunkShareWithin5Seconds,
+        @Nullable Double documentP99Millis,
+        @Nullable Double crowdP99Millis,
+        Network network) {
+    /**
+     * The state of the nodes. Replicas are counted at the start of the minute, and nodes and links at its end.
+     *
+     * @param holderReadsPerSecond the chunks of a crowd that disks served
+     * @param maxHolderReadsPerSecond the same for the busiest disk
+     */
+    public record Network(
+            int onlineNodeCount,
+            double readyShare,
+            double meanLinkCount,
+            double messagesPerSecond,
+            double repairBytesPerNodeSecond,
+            double maxRepairShare,
+            double meanHopCount,
+            int maxHopCount,
+            int lowestReplicaCount,
+            int lowestReadableReplicaCount,
+            double meanReplicaCount,
+            double holderReadsPerSecond,
+            double maxHolderReadsPerSecond) {}
+}

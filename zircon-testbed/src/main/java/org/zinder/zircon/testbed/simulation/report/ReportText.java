@@ -1,0 +1,119 @@
+package org.zinder.zircon.testbed.simulation.report;
+
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Renders a report for a terminal. */
+public final class ReportText {
+    private final StringBuilder text = new StringBuilder();
+
+    private ReportText() {}
+
+    public static String formatReport(SimulationReport report) {
+        ReportText writer = new ReportText();
+        writer.appendSummary(report);
+        writer.appendLatencies("Whole run", report.latencies());
+        writer.appendLatencies("Minute after the fault", report.faultMinuteLatencies());
+        writer.appendLatencies("Cut-off readers", report.cutOffLatencies());
+        writer.appendTraffic(report.traffic(), report.parameters().durationMinutes() * 60);
+        return writer.text.toString();
+    }
+
+    public static String formatProgress(MinuteReport minute) {
+        MinuteReport.Network network = minute.network();
+        return String.format(
+                Locale.ROOT,
+                "minute %d: %d nodes (%.1f%% ready, %.0f links), p99 chunk %s document %s, %.2f hops, repair %.0f kB/s, lowest replica count %d",
+                minute.minute(),
+                network.onlineNodeCount(),
+                100 * network.readyShare(),
+                network.meanLinkCount(),
+                formatMillis(minute.chunkP99Millis()),
+                formatMillis(minute.documentP99Millis()),
+                network.meanHopCount(),
+                network.repairBytesPerNodeSecond() / 1000,
+                network.lowestReplicaCount());
+    }
+
+    private void appendSummary(SimulationReport report) {
+        SimulationReport.Parameters parameters = report.parameters();
+        appendLine(
+                "%s: %d nodes, %d min, seed %d, profile %s, churn %s, repair %s, %.0f fetches/s%n",
+                parameters.scenario(),
+                parameters.nodeCount(),
+                parameters.durationMinutes(),
+                parameters.seed(),
+                parameters.profile(),
+                parameters.churn(),
+                parameters.repairPolicy(),
+                parameters.fetchesPerSecond());
+        appendLine(
+                "Fetches          %d, of which %d retry-later; worst minute: %s of chunks within 5 s",
+                report.fetchCount(), report.retryLaterCount(), formatShare(report.worstMinuteShareWithin5Seconds()));
+        appendLine(
+                "Violations       %d lost, %d false not-found, %d wrong chunks",
+                report.lostChunkCount(), report.falseNotFoundCount(), report.wrongChunkCount());
+        appendLine(
+                "Linked fetches   %d of %d traced; %d requests untraced",
+                report.linkedFetchCount(), report.tracedFetchCount(), report.untracedRequestCount());
+        appendLine(
+                "Lowest replicas  %d live, %d readable by every color",
+                report.lowestReplicaCount(), report.lowestReadableReplicaCount());
+        appendLine(
+                "Repair upload    %.1f kB/s per node; highest share of an uplink over 10 s: %s, not critical: %s",
+                report.repairBytesPerNodeSecond() / 1000,
+                formatShare(report.maxRepairShare()),
+                formatShare(report.maxRoutineRepairShare()));
+        appendLine("Greedy hops      mean %.2f, max %d", report.meanHopCount(), report.maxHopCount());
+        if (report.crowdHolderShare() != null) {
+            appendLine("Crowd            holders served %s of its chunks", formatShare(report.crowdHolderShare()));
+        }
+        appendLine("Not counted      %d requests whose reader crashed", report.crashedReaderRequestCount());
+    }
+
+    private void appendLatencies(String title, Map<String, Latency> latencies) {
+        if (latencies.isEmpty()) {
+            return;
+        }
+        String format = "%-24s %9s %7s %9s %9s %9s %9s";
+        appendLine("%n" + format, title, "count", "failed", "p50", "p95", "p99", "p99.9");
+        latencies.forEach((kind, latency) -> appendLine(
+                format,
+                "  " + kind,
+                latency.count(),
+                latency.failedCount(),
+                formatMillis(latency.p50Millis()),
+                formatMillis(latency.p95Millis()),
+                formatMillis(latency.p99Millis()),
+                formatMillis(latency.p999Millis())));
+    }
+
+    private void appendTraffic(SimulationReport.Traffic traffic, double durationSeconds) {
+        appendLine("%n%-24s %12s %12s", "All nodes", "messages/s", "kB/s");
+        traffic.messageCountByType()
+                .forEach((type, count) -> appendLine(
+                        "  %-22s %12.1f %12.1f",
+                        type,
+                        count / durationSeconds,
+                        traffic.byteCountByType().getOrDefault(type, 0L) / durationSeconds / 1000));
+        appendLine("  %-22s %12.1f", "(dials)", traffic.dialCount() / durationSeconds);
+        appendLine("  %-22s %12.1f", "(refused: queue full)", traffic.refusedMessageCount() / durationSeconds);
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private void appendLine(String format, Object... arguments) {
+        text.append(String.format(Locale.ROOT, format, arguments)).append(System.lineSeparator());
+    }
+
+    private static String formatMillis(@Nullable Double millis) {
+        if (millis == null) {
+            return "-";
+        }
+        return millis.isInfinite() ? "failed" : String.format(Locale.ROOT, "%.2f s", millis / 1000);
+    }
+
+    private static String formatShare(@Nullable Double share) {
+        return share == null ? "-" : String.format(Locale.ROOT, "%.2f%%", 100 * share);
+    }
+}

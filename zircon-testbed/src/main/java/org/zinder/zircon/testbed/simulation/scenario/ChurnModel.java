@@ -1,0 +1,59 @@
+package org.zinder.zircon.testbed.simulation.scenario;
+
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+
+/** How long nodes stay and whether they return. Sessions last 6.7 hours on average, so 15% of nodes leave each hour. */
+public enum ChurnModel {
+    NONE,
+    /** Weibull sessions of shape 0.6. Nine of ten nodes return with their disk, after a mean of 8 hours. */
+    RETURNING,
+    /** Exponential sessions. A new, empty node replaces each one that leaves. */
+    PERMANENT;
+
+    private static final double MEAN_SESSION_SECONDS = 3600 / 0.15;
+    private static final double MEAN_ABSENCE_SECONDS = 8 * 3600;
+    private static final double WEIBULL_SHAPE = 0.6;
+
+    /** The gamma function at 1 + 1 / {@link #WEIBULL_SHAPE}: the mean of a Weibull distribution of scale 1. */
+    private static final double WEIBULL_MEAN = 1.504575;
+
+    /** A sequence of sessions has forgotten its start after this long. */
+    private static final double STATIONARY_AFTER_SECONDS = 40 * MEAN_SESSION_SECONDS;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    double getReturnProbability() {
+        return this == RETURNING ? 0.9 : 0;
+    }
+
+    /** The stationary number of absent nodes that will return, per online node. */
+    double getAbsentRatio() {
+        return getReturnProbability() * MEAN_ABSENCE_SECONDS / MEAN_SESSION_SECONDS;
+    }
+
+    double drawSessionSeconds(RandomGenerator random) {
+        return switch (this) {
+            case NONE -> Double.POSITIVE_INFINITY;
+            case RETURNING ->
+                MEAN_SESSION_SECONDS / WEIBULL_MEAN * StrictMath.pow(random.nextExponential(), 1 / WEIBULL_SHAPE);
+            case PERMANENT -> MEAN_SESSION_SECONDS * random.nextExponential();
+        };
+    }
+
+    /** The rest of the session of a node that is online at a random moment. Long sessions are met more often. */
+    double drawRemainingSessionSeconds(RandomGenerator random) {
+        double endSeconds = -STATIONARY_AFTER_SECONDS;
+        while (endSeconds < 0) {
+            endSeconds += drawSessionSeconds(random);
+        }
+        return endSeconds;
+    }
+
+    double drawAbsenceSeconds(RandomGenerator random) {
+        return MEAN_ABSENCE_SECONDS * random.nextExponential();
+    }
+}

@@ -1,0 +1,175 @@
+package org.zinder.zircon.testbed.simulation.scenario;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NatKind;
+import org.zinder.zircon.testbed.impairment.NodeConditions;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** Creates the nodes, and makes them leave, return and arrive as the churn model says. */
+final class Population {
+    private static final long MIN_CAPACITY_BYTES = 5_000_000_000L;
+    private static final long MAX_CAPACITY_BYTES = 50_000_000_000L;
+
+    /** Seeds have a public address and do not churn, but a fault hits them like any node. */
+    private static final int NODES_PER_SEED = 400;
+
+    /** A user's first request comes this long after the start of the node, whether or not it is ready. */
+    private static final long MIN_READER_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final int MAX_READER_DRAW_COUNT = 10_000;
+
+    private final SimulatedNetwork network;
+    private final SimulationOptions options;
+    private final SplittableRandom random;
+    private final int seedCount;
+    private final List<SimulatedNode> initialNodes;
+    private final List<SimulatedNode> absentNodes;
+    private final List<ArchiveChunkStore> stores = new ArrayList<>();
+    private final Queue<Transition> transitions =
+            new PriorityQueue<>(Comparator.comparingDouble(Transition::timeSeconds));
+    private int onlineCount;
+
+    Population(SimulatedNetwork network, SimulationOptions options) {
+        this.network = network;
+        this.options = options;
+        this.random = network.getRandom().split();
+        this.seedCount = Math.max(SimulatedNetwork.SEED_COUNT, options.nodeCount() / NODES_PER_SEED);
+        this.initialNodes = createNodes(options.nodeCount());
+        this.absentNodes = createNodes(
+                (int) Math.round(options.nodeCount() * options.churn().getAbsentRatio()));
+    }
+
+    /** Gives the nodes the disks of a network that has long existed: the archive, and the network's size. */
+    void preloadDisks(Archive archive) {
+        List<SimulatedNode> ringNodes =
+                network.getNodes().stream().filter(Population::canJoinRing).toList();
+        Preloader.preloadArchive(archive, ringNodes, new HashSet<>(absentNodes), network.getReplicaCount());
+        int ringSize =
+                (int) initialNodes.stream().filter(Population::canJoinRing).count();
+        for (SimulatedNode node : network.getNodes()) {
+            node.getStateStore()
+                    .save(new StateStore.SavedState(node.getMember().color(), List.of(), List.of(), ringSize));
+        }
+    }
+
+    void startInitialNodes() {
+        network.startGradually(initialNodes);
+        onlineCount = initialNodes.size();
+    }
+
+    void startChurn() {
+        ChurnModel churn = options.churn();
+        for (SimulatedNode node : initialNodes.subList(seedCount, initialNodes.size())) {
+            addTransition(node, churn.drawRemainingSessionSeconds(random), false);
+        }
+        absentNodes.forEach(node -> addTransition(node, churn.drawAbsenceSeconds(random), true));
+    }
+
+    /** Applies the departures and arrivals that are due. */
+    void applyChurn() {
+        while (transitions.peek() instanceof Transition due && due.timeSeconds <= getTimeSeconds()) {
+            transitions.remove();
+            if (due.arrival) {
+                startSession(due.node);
+            } else if (due.node.getState() != SimulatedNode.State.OFFLINE) {
+                endSession(due.node);
+            }
+        }
+    }
+
+    /** Crashes {@code node} and destroys its disk. No node replaces it. */
+    void destroyNode(SimulatedNode node) {
+        node.crash();
+        node.wipeDisk();
+        onlineCount--;
+    }
+
+    int getOnlineCount() {
+        return onlineCount;
+    }
+
+    List<ArchiveChunkStore> getStores() {
+        return stores;
+    }
+
+    /** A uniformly drawn node that has been running for a while. */
+    SimulatedNode drawReader(RandomGenerator readerRandom) {
+        List<SimulatedNode> nodes = network.getNodes();
+        for (int drawCount = 0; drawCount < MAX_READER_DRAW_COUNT; drawCount++) {
+            SimulatedNode node = nodes.get(readerRandom.nextInt(nodes.size()));
+            if (node.getState() == SimulatedNode.State.RUNNING
+                    && network.getNanoTime() - node.getStartNanos() >= MIN_READER_UPTIME_NANOS) {
+                return node;
+            }
+        }
+        throw new IllegalStateException("no running node in " + MAX_READER_DRAW_COUNT + " draws");
+    }
+
+    private static boolean canJoinRing(SimulatedNode node) {
+        return node.getConditions().natKind() != NatKind.SYMMETRIC;
+    }
+
+    private void startSession(SimulatedNode node) {
+        node.start();
+        onlineCount++;
+        addTransition(node, options.churn().drawSessionSeconds(random), false);
+    }
+
+    private void endSession(SimulatedNode node) {
+        if (random.nextDouble() < options.churn().getReturnProbability()) {
+            node.crash();
+            onlineCount--;
+            addTransition(node, options.churn().drawAbsenceSeconds(random), true);
+        } else {
+            destroyNode(node);
+            startSession(createNode());
+        }
+    }
+
+    private void addTransition(SimulatedNode node, double delaySeconds, boolean arrival) {
+        transitions.add(new Transition(getTimeSeconds() + delaySeconds, node, arrival));
+    }
+
+    private double getTimeSeconds() {
+        return network.getNanoTime() / 1e9;
+    }
+
+    private List<SimulatedNode> createNodes(int count) {
+        return Stream.generate(this::createNode).limit(count).toList();
+    }
+
+    private SimulatedNode createNode() {
+        List<SimulatedNode> nodes = network.getNodes();
+        int index = nodes.size();
+        NodeConditions conditions = options.profile().getNodeConditions(options.seed(), index);
+        SimulatedNode node =
+                network.createNode(Role.PUBLISHER, index < seedCount ? conditions.withoutNat() : conditions);
+        // An invite lists a few seeds that existed when it was minted.
+        int candidateCount = Math.min(seedCount, index / 2);
+        if (candidateCount > SimulatedNetwork.SEED_COUNT) {
+            node.setSeeds(random.ints(0, candidateCount)
+                    .distinct()
+                    .limit(SimulatedNetwork.SEED_COUNT)
+                    .mapToObj(nodes::get)
+                    .toList());
+        }
+        node.getChunkStore().setCapacityBytes(random.nextLong(MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES));
+        stores.add(new ArchiveChunkStore(node.getChunkStore()));
+        node.setChunkStoreView(stores.getLast());
+        return node;
+    }
+
+    private record Transition(double timeSeconds, SimulatedNode node, boolean arrival) {}
+}

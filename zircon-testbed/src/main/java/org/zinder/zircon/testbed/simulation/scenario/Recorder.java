@@ -1,0 +1,223 @@
+package org.zinder.zircon.testbed.simulation.scenario;
+
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.NodeStatus;
+import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+import org.zinder.zircon.testbed.simulation.TrafficStatistics;
+import org.zinder.zircon.testbed.simulation.report.Latency;
+import org.zinder.zircon.testbed.simulation.report.MinuteReport;
+import org.zinder.zircon.testbed.simulation.report.SimulationReport;
+
+/** Collects the measurements of a run by minute. A request belongs to the minute of its scheduled start. */
+final class Recorder {
+    private static final int MINUTE_SECONDS = 60;
+
+    /** The minute's link count and readiness are those of this many nodes at most. */
+    private static final int MAX_STATUS_SAMPLE_COUNT = 2_000;
+
+    private final SimulatedNetwork network;
+    private final Population population;
+    private final ReplicaCensus census;
+    private final SimulationOptions options;
+    private final long startNanos;
+    private final List<RequestStatistics> requestsByMinute = new ArrayList<>();
+    private final List<ReplicaCensus.Result> censusResults = new ArrayList<>();
+    private final List<MinuteReport.Network> networkByMinute = new ArrayList<>();
+    private final TrafficStatistics traffic = new TrafficStatistics();
+    private final RequestStatistics cutOffRequests = new RequestStatistics();
+    private final FetchCounts allCounts = new FetchCounts();
+    private long crashedReaderRequestCount;
+    private long nodeSeconds;
+    private long hotReadCount;
+
+    Recorder(SimulatedNetwork network, Population population, ReplicaCensus census, SimulationOptions options) {
+        this.network = network;
+        this.population = population;
+        this.census = census;
+        this.options = options;
+        this.startNanos = network.getNanoTime();
+        network.drainStatistics();
+    }
+
+    /** Call it after the minute's fault, so that the census sees the fault before any repair. */
+    void startMinute() {
+        requestsByMinute.add(new RequestStatistics());
+        censusResults.add(census.countReplicas());
+    }
+
+    void addRequest(UserRequest request) {
+        allCounts.add(request.counts);
+        if (!request.finished && request.hasReaderCrashed()) {
+            crashedReaderRequestCount++;
+        } else if (request.cutOff) {
+            cutOffRequests.addRequest(request);
+        } else {
+            requestsByMinute
+                    .get((int) TimeUnit.NANOSECONDS.toMinutes(request.startNanos - startNanos))
+                    .addRequest(request);
+        }
+    }
+
+    /** Returns the minute as known so far, without its open requests. */
+    MinuteReport endMinute() {
+        TrafficStatistics minuteTraffic = network.drainStatistics();
+        traffic.add(minuteTraffic);
+        int onlineCount = population.getOnlineCount();
+        nodeSeconds += (long) onlineCount * MINUTE_SECONDS;
+        IntSummaryStatistics hotReads = drainHotReadCounts();
+        List<NodeStatus> statuses = sampleStatuses();
+        ReplicaCensus.Result replicas = censusResults.getLast();
+        networkByMinute.add(new MinuteReport.Network(
+                onlineCount,
+                statuses.stream()
+                        .mapToInt(status -> status.ready() ? 1 : 0)
+                        .average()
+                        .orElse(0),
+                statuses.stream()
+                        .mapToInt(status -> status.links().total())
+                        .average()
+                        .orElse(0),
+                (double) sumValues(minuteTraffic.getMessageCountByType()) / MINUTE_SECONDS,
+                (double) minuteTraffic.getRepairBytes() / onlineCount / MINUTE_SECONDS,
+                minuteTraffic.getMaxRepairShare(),
+                minuteTraffic.getMeanHopCount(),
+                minuteTraffic.getMaxHopCount(),
+                replicas.lowestCount(),
+                replicas.lowestReadableCount(),
+                replicas.meanCount(),
+                (double) hotReads.getSum() / MINUTE_SECONDS,
+                (double) hotReads.getMax() / MINUTE_SECONDS));
+        return createMinuteReport(networkByMinute.size() - 1);
+    }
+
+    void endMeasurement() {
+        censusResults.add(census.countReplicas());
+    }
+
+    SimulationReport createReport(@Nullable Integer faultMinute) {
+        TrafficStatistics lateTraffic = network.drainStatistics();
+        drainHotReadCounts();
+        RequestStatistics requests = new RequestStatistics();
+        requestsByMinute.forEach(requests::add);
+        List<MinuteReport> minutes = IntStream.range(0, networkByMinute.size())
+                .mapToObj(this::createMinuteReport)
+                .toList();
+        return new SimulationReport(
+                SimulationReport.FORMAT_VERSION,
+                describeParameters(),
+                requests.computeMeasure(RequestKind.CHUNK, Latency::p99Millis),
+                requests.computeMeasure(RequestKind.DOCUMENT, Latency::p99Millis),
+                requests.counts.fetchCount,
+                requests.counts.retryLaterCount,
+                allCounts.falseNotFoundCount,
+                allCounts.wrongChunkCount,
+                census.getLostKeyCount(),
+                traffic.getLinkedFetchCount() + lateTraffic.getLinkedFetchCount(),
+                traffic.getTracedFetchCount() + lateTraffic.getTracedFetchCount(),
+                traffic.getUntracedRequestCount() + lateTraffic.getUntracedRequestCount(),
+                (double) traffic.getRepairBytes() / nodeSeconds,
+                traffic.getMaxRepairShare(),
+                traffic.getMaxRoutineRepairShare(),
+                censusResults.stream()
+                        .mapToInt(ReplicaCensus.Result::lowestCount)
+                        .min()
+                        .orElseThrow(),
+                censusResults.stream()
+                        .mapToInt(ReplicaCensus.Result::lowestReadableCount)
+                        .min()
+                        .orElseThrow(),
+                traffic.getMeanHopCount(),
+                traffic.getMaxHopCount(),
+                minutes.stream()
+                        .map(MinuteReport::chunkShareWithin5Seconds)
+                        .filter(Objects::nonNull)
+                        .min(Double::compare)
+                        .orElse(null),
+                allCounts.hotFetchCount == 0 ? null : (double) hotReadCount / allCounts.hotFetchCount,
+                crashedReaderRequestCount,
+                requests.summarizeKinds(),
+                faultMinute,
+                faultMinute == null
+                        ? Map.of()
+                        : requestsByMinute.get(faultMinute).summarizeKinds(),
+                cutOffRequests.summarizeKinds(),
+                new SimulationReport.Traffic(
+                        traffic.getDialCount(),
+                        traffic.getRefusedMessageCount(),
+                        traffic.getMessageCountByType(),
+                        traffic.getByteCountByType()),
+                sumNodeCounters(),
+                minutes);
+    }
+
+    private SimulationReport.Parameters describeParameters() {
+        NodeSettings settings = options.settingsOperator()
+                .apply(new NodeSettings(
+                        network.getNodes().getFirst().getMember(), List.of(), network.getReplicaCount()));
+        return new SimulationReport.Parameters(
+                options.scenario().toString(),
+                options.nodeCount(),
+                options.duration().toMinutes(),
+                options.warmUp().toMinutes(),
+                options.seed(),
+                options.profile().toString(),
+                options.churn().toString(),
+                options.fetchesPerSecond(),
+                settings.repairPolicy().name().toLowerCase(Locale.ROOT),
+                settings.pathCacheBytes());
+    }
+
+    private MinuteReport createMinuteReport(int minute) {
+        RequestStatistics requests = requestsByMinute.get(minute);
+        RequestKind crowdKind = options.scenario().crowdKind;
+        return new MinuteReport(
+                minute,
+                requests.counts.fetchCount,
+                requests.counts.retryLaterCount,
+                requests.computeMeasure(RequestKind.CHUNK, Latency::p50Millis),
+                requests.computeMeasure(RequestKind.CHUNK, Latency::p99Millis),
+                requests.computeMeasure(RequestKind.CHUNK, Latency::shareWithin5Seconds),
+                requests.computeMeasure(RequestKind.DOCUMENT, Latency::p99Millis),
+                crowdKind == null ? null : requests.computeMeasure(crowdKind, Latency::p99Millis),
+                networkByMinute.get(minute));
+    }
+
+    private IntSummaryStatistics drainHotReadCounts() {
+        IntSummaryStatistics counts = population.getStores().stream()
+                .mapToInt(ArchiveChunkStore::drainHotReadCount)
+                .summaryStatistics();
+        hotReadCount += counts.getSum();
+        return counts;
+    }
+
+    private List<NodeStatus> sampleStatuses() {
+        List<SimulatedNode> nodes = network.getRunningNodes();
+        int stride = Math.ceilDiv(nodes.size(), MAX_STATUS_SAMPLE_COUNT);
+        return IntStream.iterate(0, index -> index < nodes.size(), index -> index + stride)
+                .mapToObj(index -> nodes.get(index).getProtocolNode().getStatus())
+                .toList();
+    }
+
+    private Map<String, Long> sumNodeCounters() {
+        Map<String, Long> sums = new TreeMap<>();
+        for (SimulatedNode node : network.getRunningNodes()) {
+            node.getProtocolNode().getStatus().counters().forEach((name, count) -> sums.merge(name, count, Long::sum));
+        }
+        return sums;
+    }
+
+    private static long sumValues(Map<String, Long> counts) {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
+    }
+}

@@ -1,0 +1,70 @@
+package org.zinder.zircon.testbed.simulation.scenario;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** Counts the copies of every saved key on the disks of online nodes. It reads the disks and asks no node. */
+final class ReplicaCensus {
+    private final SimulatedNetwork network;
+    private final Archive archive;
+    private final BitSet lostIndices = new BitSet();
+
+    ReplicaCensus(SimulatedNetwork network, Archive archive) {
+        this.network = network;
+        this.archive = archive;
+    }
+
+    /** The number of keys that, at any count so far, had no copy on an online node on either side of a partition. */
+    int getLostKeyCount() {
+        return lostIndices.cardinality();
+    }
+
+    /** Counts the copies on the main side. */
+    Result countReplicas() {
+        Map<Boolean, List<SimulatedNode>> sides =
+                network.getRunningNodes().stream().collect(Collectors.partitioningBy(network::isCutOff));
+        List<SimulatedNode> mainSide = sides.getOrDefault(false, List.of());
+        int[] cutOffCounts = countCopies(sides.getOrDefault(true, List.of()).stream());
+        int[][] countsByColor = Color.ALL.parallelStream()
+                .map(color -> countCopies(
+                        mainSide.stream().filter(node -> node.getMember().color() == color)))
+                .toArray(int[][]::new);
+        int[] savedIndices = archive.streamSavedIndices().toArray();
+        int lowestCount = Integer.MAX_VALUE;
+        int lowestReadableCount = Integer.MAX_VALUE;
+        long totalCount = 0;
+        for (int index : savedIndices) {
+            int liveCount = 0;
+            int largestColorCount = 0;
+            for (int[] counts : countsByColor) {
+                liveCount += counts[index];
+                largestColorCount = Math.max(largestColorCount, counts[index]);
+            }
+            if (liveCount + cutOffCounts[index] == 0) {
+                lostIndices.set(index);
+            }
+            lowestCount = Math.min(lowestCount, liveCount);
+            lowestReadableCount = Math.min(lowestReadableCount, liveCount - largestColorCount);
+            totalCount += liveCount;
+        }
+        return new Result(lowestCount, lowestReadableCount, (double) totalCount / savedIndices.length);
+    }
+
+    private int[] countCopies(Stream<SimulatedNode> nodes) {
+        int[] counts = new int[archive.getKeyCount()];
+        // In ring order consecutive nodes share most keys, which then stay in the processor's cache.
+        nodes.sorted(Comparator.comparingLong(node -> node.getMember().getLocation()))
+                .forEach(node -> node.getChunkStore().forEachKey(key -> counts[Archive.getIndex(key)]++));
+        return counts;
+    }
+
+    /** {@code lowestReadableCount} leaves out the copies in the color of the worst-placed reader. */
+    record Result(int lowestCount, int lowestReadableCount, double meanCount) {}
+}

@@ -1,0 +1,42 @@
+package org.zinder.zircon.testbed.simulation.scenario;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What happens on top of churn and load. */
+public enum Scenario {
+    STEADY(Fault.NONE, null),
+    FIFTH_AT_ONCE(Fault.CRASH_AT_ONCE, null),
+    FIFTH_AFTERNOON(Fault.CRASH_GRADUALLY, null),
+    PARTITION(Fault.PARTITION_BY_SITE, null),
+    PARTITION_RANDOM(Fault.PARTITION_RANDOM, null),
+    PARTITION_ONE_WAY(Fault.PARTITION_ONE_WAY, null),
+    FLASH_CROWD(Fault.NONE, RequestKind.HOT_DOCUMENT),
+    FLASH_CROWD_FIFTH(Fault.CRASH_AT_ONCE, RequestKind.HOT_DOCUMENT),
+    HOT_CHUNK(Fault.NONE, RequestKind.HOT_CHUNK),
+    HOT_ABSENT_KEY(Fault.NONE, RequestKind.HOT_ABSENT_KEY);
+
+    final Fault fault;
+    final @Nullable RequestKind crowdKind;
+
+    Scenario(Fault fault, @Nullable RequestKind crowdKind) {
+        this.fault = fault;
+        this.crowdKind = crowdKind;
+    }
+
+    /** The name on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** What happens to a fifth of the running nodes. */
+    enum Fault {
+        NONE,
+        CRASH_AT_ONCE,
+        CRASH_GRADUALLY,
+        PARTITION_BY_SITE,
+        PARTITION_RANDOM,
+        PARTITION_ONE_WAY
+    }
+}

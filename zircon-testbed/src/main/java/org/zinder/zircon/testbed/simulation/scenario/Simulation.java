@@ -1,0 +1,85 @@
+package org.zinder.zircon.testbed.simulation.scenario;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.report.ReportText;
+import org.zinder.zircon.testbed.simulation.report.SimulationReport;
+
+/** One run of a scenario: the nodes join, the network warms up, and then it is measured under load. */
+public final class Simulation implements AutoCloseable {
+    private static final Duration STEP = Duration.ofSeconds(1);
+    private static final Duration MIN_JOIN_TIME = Duration.ofSeconds(30);
+
+    private final SimulationOptions options;
+    private final Consumer<String> progressListener;
+    private final SimulatedNetwork network;
+    private final Archive archive;
+    private final Population population;
+
+    /** Creates the nodes without starting them, so that an experiment can first add hooks to {@link #getNetwork}. */
+    public Simulation(SimulationOptions options, Consumer<String> progressListener) {
+        this.options = options;
+        this.progressListener = progressListener;
+        this.network = new SimulatedNetwork(options.seed(), options.profile(), options.threadCount());
+        network.setChunkCostFunction(Archive::getCostBytes);
+        network.setSettingsOperator(options.settingsOperator());
+        this.archive = new Archive(options.nodeCount(), network.getRandom().split());
+        this.population = new Population(network, options);
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    /** Runs the scenario. Call it once. */
+    public SimulationReport run() {
+        population.preloadDisks(archive);
+        progressListener.accept("starting " + options.nodeCount() + " nodes");
+        population.startInitialNodes();
+        network.runFor(MIN_JOIN_TIME);
+        population.startChurn();
+        for (long second = 0; second < options.warmUp().toSeconds(); second++) {
+            if (second % 60 == 0) {
+                progressListener.accept("warm-up minute " + second / 60 + ": "
+                        + network.getUnreadyNodes().size() + " nodes are not ready");
+            }
+            population.applyChurn();
+            network.runFor(STEP);
+        }
+        return measureUnderLoad();
+    }
+
+    @Override
+    public void close() {
+        network.close();
+    }
+
+    private SimulationReport measureUnderLoad() {
+        Workload workload = new Workload(network, population, archive, options);
+        FaultSchedule faults = new FaultSchedule(network, population, workload, options);
+        Integer faultMinute = faults.getFaultMinute();
+        Recorder recorder = new Recorder(network, population, new ReplicaCensus(network, archive), options);
+        for (long second = 0; second < options.duration().toSeconds(); second++) {
+            population.applyChurn();
+            faults.applyEvents(second);
+            if (second % 60 == 0) {
+                recorder.startMinute();
+            }
+            workload.scheduleSecond();
+            network.runFor(STEP);
+            workload.collectResults(recorder::addRequest);
+            if (second % 60 == 59) {
+                progressListener.accept(ReportText.formatProgress(recorder.endMinute()));
+            }
+        }
+        recorder.endMeasurement();
+        // Dropping the requests that are still open would drop the slowest ones.
+        while (workload.hasPendingRequests()) {
+            population.applyChurn();
+            network.runFor(STEP);
+            workload.collectResults(recorder::addRequest);
+        }
+        return recorder.createReport(faultMinute);
+    }
+}

@@ -1,0 +1,158 @@
+package org.zinder.zircon.testbed.simulation.scenario;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.file.Stripe;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** Open-loop load: Poisson arrivals at uniformly drawn nodes, whatever became of earlier requests. */
+final class Workload {
+    private static final int DOCUMENT_CHUNK_COUNT = 1 + (int) Stripe.getChunkCount(Download.DOCUMENT_DATA_COUNT);
+    private static final double DOCUMENT_INSERTS_PER_SECOND = 200 / 3600.0;
+    private static final double CHUNK_INSERTS_PER_FETCH = 1 / 2000.0;
+    private static final long SLOW_DOWNLINK_BYTES_PER_SECOND = 1_250_000;
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long READ_BACK_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A request without a result after this long counts as failed. */
+    private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(20);
+
+    private final SimulatedNetwork network;
+    private final Population population;
+    private final Archive archive;
+    private final SplittableRandom random;
+    private final long hotContentSeed;
+    private final Map<RequestKind, Double> requestsPerSecond = new EnumMap<>(RequestKind.class);
+    private final List<UserRequest> pendingRequests = new ArrayList<>();
+    private final Queue<ReadBack> readBacks = new ArrayDeque<>();
+
+    Workload(SimulatedNetwork network, Population population, Archive archive, SimulationOptions options) {
+        this.network = network;
+        this.population = population;
+        this.archive = archive;
+        this.random = network.getRandom().split();
+        this.hotContentSeed = random.nextLong();
+        double load = options.fetchesPerSecond();
+        setRate(RequestKind.CHUNK, 0.1 * load);
+        setRate(RequestKind.ABSENT_KEY, 0.0025 * load);
+        setRate(RequestKind.DOCUMENT, 0.7875 * load / DOCUMENT_CHUNK_COUNT);
+        setRate(RequestKind.VIDEO, 0.1 * load / Download.VIDEO_LAYOUT.getBlockCount(0));
+        setRate(RequestKind.SEEK, 0.01 * load / (1 + Download.MEGABYTE_CHUNK_COUNT));
+        setRate(RequestKind.CHUNK_INSERT, CHUNK_INSERTS_PER_FETCH * load);
+        setRate(RequestKind.DOCUMENT_INSERT, DOCUMENT_INSERTS_PER_SECOND * options.getScale());
+    }
+
+    void setRate(RequestKind kind, double perSecond) {
+        requestsPerSecond.put(kind, perSecond);
+    }
+
+    /** Schedules the requests of the next second. */
+    void scheduleSecond() {
+        long nowNanos = network.getNanoTime();
+        requestsPerSecond.forEach((kind, rate) -> {
+            for (double offset = random.nextExponential() / rate;
+                    offset < 1;
+                    offset += random.nextExponential() / rate) {
+                scheduleRequest(kind, (long) (offset * SECOND_NANOS), createAction(kind));
+            }
+        });
+        while (readBacks.peek() instanceof ReadBack due && due.timeNanos <= nowNanos) {
+            readBacks.remove();
+            scheduleRequest(
+                    RequestKind.READ_BACK, random.nextLong(SECOND_NANOS), request -> fetchChunk(request, due.key));
+        }
+    }
+
+    /** Passes on the requests that have finished, timed out or lost their reader. */
+    void collectResults(Consumer<UserRequest> consumer) {
+        long nowNanos = network.getNanoTime();
+        pendingRequests.removeIf(request -> {
+            request.cutOff |= network.isCutOff(request.reader);
+            boolean over = request.finished
+                    || request.hasReaderCrashed()
+                    || nowNanos - request.startNanos > REQUEST_TIMEOUT_NANOS;
+            if (over) {
+                for (ChunkKey key : request.acknowledgedKeys) {
+                    archive.markSaved(key);
+                    readBacks.add(new ReadBack(nowNanos + READ_BACK_DELAY_NANOS, key));
+                }
+                consumer.accept(request);
+            }
+            return over;
+        });
+    }
+
+    boolean hasPendingRequests() {
+        return !pendingRequests.isEmpty();
+    }
+
+    private void scheduleRequest(RequestKind kind, long delayNanos, Consumer<UserRequest> action) {
+        SimulatedNode reader = population.drawReader(random);
+        boolean slowVideo = kind == RequestKind.VIDEO
+                && reader.getConditions().downlinkBytesPerSecond() <= SLOW_DOWNLINK_BYTES_PER_SECOND;
+        UserRequest request = new UserRequest(
+                slowVideo ? RequestKind.SLOW_READER_VIDEO : kind, reader, network.getNanoTime() + delayNanos);
+        pendingRequests.add(request);
+        reader.getScheduler().schedule(delayNanos, () -> action.accept(request));
+    }
+
+    /** The action runs on the reader's thread, so it draws keys from a generator of its own. */
+    private Consumer<UserRequest> createAction(RequestKind kind) {
+        SplittableRandom coldRandom = random.split();
+        SplittableRandom hotRandom = new SplittableRandom(hotContentSeed);
+        Supplier<ChunkKey> coldKeys = () -> archive.drawColdKey(coldRandom);
+        return switch (kind) {
+            case CHUNK -> request -> fetchChunk(request, coldKeys.get());
+            case ABSENT_KEY -> request -> fetchChunk(request, Archive.drawAbsentKey(coldRandom));
+            case DOCUMENT -> request -> new Download(request, coldKeys).fetchDocument();
+            case VIDEO -> request -> new Download(request, coldKeys).fetchVideo();
+            case SEEK -> request -> new Download(request, coldKeys).fetchSeekTarget();
+            case HOT_DOCUMENT -> request -> new Download(request, () -> archive.drawHotKey(hotRandom)).fetchDocument();
+            case HOT_CHUNK -> request -> fetchChunk(request, archive.drawHotKey(hotRandom));
+            case HOT_ABSENT_KEY -> request -> fetchChunk(request, Archive.drawAbsentKey(hotRandom));
+            case CHUNK_INSERT -> {
+                ChunkKey key = archive.createInsertKey(random);
+                yield request -> insertChunk(request, key);
+            }
+            case DOCUMENT_INSERT -> {
+                List<ChunkKey> keys = Stream.generate(() -> archive.createInsertKey(random))
+                        .limit(DOCUMENT_CHUNK_COUNT)
+                        .toList();
+                yield request -> new Upload(request, keys).start();
+            }
+            case SLOW_READER_VIDEO, FIRST_MEGABYTE, READ_BACK ->
+                throw new IllegalArgumentException("kind " + kind + " derives from another kind and has no rate");
+        };
+    }
+
+    private static void fetchChunk(UserRequest request, ChunkKey key) {
+        request.reader.getProtocolNode().getSharedSession().fetch(key, ChunkSession.Urgency.INTERACTIVE, result -> {
+            request.counts.addResult(key, result);
+            request.finish(FetchCounts.isCorrect(key, result));
+        });
+    }
+
+    private static void insertChunk(UserRequest request, ChunkKey key) {
+        request.reader.getProtocolNode().getSharedSession().insert(new SimulatedChunk(key), saved -> {
+            if (saved) {
+                request.acknowledgedKeys.add(key);
+            }
+            request.finish(saved);
+        });
+    }
+
+    private record ReadBack(long timeNanos, ChunkKey key) {}
+}

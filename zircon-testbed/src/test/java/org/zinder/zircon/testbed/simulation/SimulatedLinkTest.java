@@ -1,0 +1,247 @@
+package org.zinder.zircon.testbed.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NatKind;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.impairment.NodeConditions;
+
+/** The link model against the contract of {@link Link} and {@link Transport}. All times are simulated. */
+class SimulatedLinkTest {
+    private static final Duration ROUND_TRIP = Duration.ofMillis(40);
+    private static final Duration LONGEST_DETECTION =
+            Link.KEEPALIVE_INTERVAL.plus(Link.SILENCE_TIMEOUT).plusSeconds(1);
+    private static final Message CHUNK_MESSAGE = createChunkMessage(0);
+
+    private final SimulatedNetwork network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
+
+    @AfterEach
+    void closeNetwork() {
+        network.close();
+    }
+
+    @Test
+    void dialTakesTwoRoundTrips() {
+        createEndpoint(0, NatKind.NONE).connect(createEndpoint(0, NatKind.NONE));
+
+        assertThat(Duration.ofNanos(network.getNanoTime()))
+                .isBetween(ROUND_TRIP.multipliedBy(2), ROUND_TRIP.multipliedBy(3));
+    }
+
+    @Test
+    void dialOfCrashedNodeFailsAtTheDialTimeout() {
+        Endpoint target = createEndpoint(0, NatKind.NONE);
+        target.node.crash();
+
+        assertThat(createEndpoint(0, NatKind.NONE).connect(target)).isFalse();
+        assertThat(Duration.ofNanos(network.getNanoTime()).toSeconds()).isEqualTo(Transport.DIAL_TIMEOUT.toSeconds());
+    }
+
+    @Test
+    void natAdmitsOnlyAfterHolePunchAndNeverIfSymmetric() {
+        Endpoint dialer = createEndpoint(0, NatKind.PORT_RESTRICTED);
+        Endpoint restricted = createEndpoint(0, NatKind.PORT_RESTRICTED);
+        Endpoint symmetric = createEndpoint(0, NatKind.SYMMETRIC);
+        assertThat(dialer.connect(restricted)).isFalse();
+
+        restricted.host.transport().punchHole(dialer.node.getAddress());
+        symmetric.host.transport().punchHole(dialer.node.getAddress());
+
+        assertThat(dialer.connect(restricted)).isTrue();
+        assertThat(dialer.connect(symmetric)).isFalse();
+    }
+
+    @Test
+    void controlMessagesKeepTheirOrderUnderLoss() {
+        Endpoint sender = createEndpoint(0, NatKind.NONE);
+        Endpoint receiver = createEndpoint(0.2, NatKind.NONE);
+        sender.connect(receiver);
+        List<Message> messages =
+                IntStream.range(0, 200).<Message>mapToObj(Message.Accepted::new).toList();
+
+        messages.forEach(message -> sender.link.send(message, TrafficClass.CONTROL));
+        network.runFor(Duration.ofSeconds(5));
+
+        assertThat(receiver.messages).isEqualTo(messages);
+    }
+
+    @Test
+    void uplinkLimitsThroughputAndServesHigherClassesFirst() {
+        Endpoint sender = createEndpoint(0, NatKind.NONE);
+        Endpoint receiver = createEndpoint(0, NatKind.NONE);
+        sender.connect(receiver);
+        Message fetched = createChunkMessage(1);
+        Message small = new Message.Accepted(2);
+
+        IntStream.range(0, 60).forEach(_ -> sender.link.send(CHUNK_MESSAGE, TrafficClass.INSERT));
+        sender.link.send(fetched, TrafficClass.FETCH);
+        sender.link.send(small, TrafficClass.FETCH);
+        network.runFor(Duration.ofSeconds(1));
+
+        assertThat(receiver.messages).startsWith(small, CHUNK_MESSAGE, fetched);
+        // 1 MB/s carries 28.6 chunks a second with their packet headers.
+        assertThat(receiver.messages).hasSizeBetween(27, 30);
+    }
+
+    @Test
+    void fullQueueRefusesChunks() {
+        Endpoint sender = createEndpoint(0, NatKind.NONE);
+        Endpoint receiver = createEndpoint(0, NatKind.NONE);
+        sender.connect(receiver);
+
+        long acceptedCount = IntStream.range(0, 200)
+                .filter(_ -> sender.link.send(CHUNK_MESSAGE, TrafficClass.FETCH))
+                .count();
+        network.runFor(Duration.ofSeconds(10));
+
+        assertThat(acceptedCount).isLessThan(200).isEqualTo(receiver.messages.size());
+        assertThat(sender.link.getQueuedBytes()).isZero();
+    }
+
+    @Test
+    void idleLinkToCrashedNodeClosesAfterKeepaliveAndSilence() {
+        Endpoint survivor = createEndpoint(0, NatKind.NONE);
+        Endpoint victim = createEndpoint(0, NatKind.NONE);
+        survivor.connect(victim);
+        network.runFor(Duration.ofSeconds(1));
+
+        victim.node.crash();
+
+        assertThat(network.runUntil(() -> survivor.closed, Duration.ofSeconds(14)))
+                .isFalse();
+        assertThat(network.runUntil(() -> survivor.closed, Duration.ofSeconds(2)))
+                .isTrue();
+    }
+
+    @Test
+    void unansweredMessageClosesTheLinkAfterTheSilenceTimeout() {
+        Endpoint survivor = createEndpoint(0, NatKind.NONE);
+        Endpoint victim = createEndpoint(0, NatKind.NONE);
+        survivor.connect(victim);
+        network.runFor(Duration.ofSeconds(1));
+
+        victim.node.crash();
+        survivor.link.send(CHUNK_MESSAGE, TrafficClass.FETCH);
+
+        assertThat(network.runUntil(() -> survivor.closed, Link.SILENCE_TIMEOUT.minus(ROUND_TRIP)))
+                .isFalse();
+        assertThat(network.runUntil(() -> survivor.closed, ROUND_TRIP.multipliedBy(2)))
+                .isTrue();
+    }
+
+    @Test
+    void shortPartitionAndShortPauseOnlyDelayMessages() {
+        Endpoint sender = createEndpoint(0, NatKind.NONE);
+        Endpoint receiver = createEndpoint(0, NatKind.NONE);
+        sender.connect(receiver);
+
+        network.partition(List.of(receiver.node), PartitionDirection.BOTH);
+        sender.link.send(CHUNK_MESSAGE, TrafficClass.FETCH);
+        network.runFor(Duration.ofSeconds(2));
+        receiver.node.pause();
+        network.heal();
+        network.runFor(Duration.ofSeconds(2));
+        assertThat(receiver.messages).isEmpty();
+        receiver.node.resume();
+        network.runFor(LONGEST_DETECTION);
+
+        assertThat(receiver.messages).containsExactly(CHUNK_MESSAGE);
+        assertThat(sender.closed || receiver.closed).isFalse();
+    }
+
+    @Test
+    void oneWayPartitionDeliversOneWayAndThenClosesBothEnds() {
+        Endpoint main = createEndpoint(0, NatKind.NONE);
+        Endpoint cutOff = createEndpoint(0, NatKind.NONE);
+        main.connect(cutOff);
+
+        network.partition(List.of(cutOff.node), PartitionDirection.INBOUND);
+        main.link.send(CHUNK_MESSAGE, TrafficClass.FETCH);
+        cutOff.link.send(CHUNK_MESSAGE, TrafficClass.FETCH);
+        network.runFor(LONGEST_DETECTION);
+
+        assertThat(main.messages).hasSize(1);
+        assertThat(cutOff.messages).isEmpty();
+        assertThat(main.closed && cutOff.closed).isTrue();
+    }
+
+    @Test
+    void timersRunInOrderUnlessCancelledOrCrashed() {
+        Endpoint endpoint = createEndpoint(0, NatKind.NONE);
+        Scheduler scheduler = endpoint.host.scheduler();
+        List<String> fired = new ArrayList<>();
+        scheduler.schedule(Duration.ofMinutes(10), () -> fired.add("second"));
+        scheduler.schedule(Duration.ofMinutes(10), () -> fired.add("third"));
+        scheduler.schedule(Duration.ofMinutes(5), () -> fired.add("cancelled")).cancel();
+        scheduler.schedule(Duration.ofMinutes(12), () -> fired.add("after the crash"));
+        scheduler.schedule(0, () -> fired.add("first"));
+
+        network.runFor(Duration.ofMinutes(11));
+        endpoint.node.crash();
+        network.runFor(Duration.ofMinutes(2));
+
+        assertThat(fired).containsExactly("first", "second", "third");
+    }
+
+    private static Message createChunkMessage(int requestId) {
+        return new Message.Response(requestId, new FetchResult.Found(new SimulatedChunk(new ChunkKey(1, 2, 3, 4))));
+    }
+
+    private Endpoint createEndpoint(double lossRate, NatKind natKind) {
+        return new Endpoint(network.createNode(
+                Role.VOLUNTEER, new NodeConditions(0, 0, 1_000_000, 10_000_000, lossRate, 1, natKind)));
+    }
+
+    private final class Endpoint implements Link.Listener {
+        final SimulatedNode node;
+        final Host host;
+        final List<Message> messages = new ArrayList<>();
+        Link link;
+        boolean closed;
+
+        Endpoint(SimulatedNode node) {
+            this.node = node;
+            this.host = node.startHost();
+            host.transport().listen(this::adoptLink);
+        }
+
+        boolean connect(Endpoint target) {
+            return network.<Boolean>runRequest(callback -> host.transport().dial(target.node.getAddress(), opened -> {
+                if (opened != null) {
+                    adoptLink(opened);
+                }
+                callback.accept(opened != null);
+            }));
+        }
+
+        @Override
+        public void onMessage(Message message) {
+            messages.add(message);
+        }
+
+        @Override
+        public void onClosed() {
+            closed = true;
+        }
+
+        private void adoptLink(Link opened) {
+            link = opened;
+            opened.setListener(this);
+        }
+    }
+}

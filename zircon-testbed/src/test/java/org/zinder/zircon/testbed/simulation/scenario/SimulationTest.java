@@ -1,0 +1,111 @@
+package org.zinder.zircon.testbed.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.report.SimulationReport;
+
+class SimulationTest {
+    @Test
+    void equalSeedsGiveEqualReportsAtAnyThreadCount() {
+        SimulationReport first = runMixedWithChurn(1, 1);
+
+        assertThat(first.fetchCount()).isGreaterThan(1_000);
+        assertThat(runMixedWithChurn(1, 1)).isEqualTo(first);
+        assertThat(runMixedWithChurn(1, 3)).isEqualTo(first);
+        assertThat(runMixedWithChurn(2, 1).traffic()).isNotEqualTo(first.traffic());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 32, 1_000})
+    void noNodeSeesBothEndsOfFetch(int nodeCount) {
+        SimulationReport report = runSteady(nodeCount, _ -> {});
+
+        assertThat(report.tracedFetchCount()).isGreaterThan(5_000);
+        assertThat(report.retryLaterCount()).isZero();
+        assertThat(report.untracedRequestCount()).isZero();
+        assertThat(report.linkedFetchCount()).isZero();
+        assertThat(report.hasViolation()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 32, 1_000})
+    void traceCheckFailsWithoutTheColorRule(int nodeCount) {
+        SimulationReport report =
+                runSteady(nodeCount, network -> network.setHostWrapper((_, host) -> ColorRuleRemover.wrapHost(host)));
+
+        assertThat(report.linkedFetchCount()).isPositive();
+        assertThat(report.hasViolation()).isTrue();
+    }
+
+    @Test
+    void coldFetchesNeverHitPathCaches() {
+        SimulationReport report = runSteady(100, _ -> {});
+
+        // Only a hedged request can find the entry of its first attempt.
+        assertThat(report.nodeCounters().get("cache_hits")).isLessThan(report.tracedFetchCount() - report.fetchCount());
+        assertThat(report.meanHopCount()).isGreaterThanOrEqualTo(1);
+    }
+
+    @Test
+    void censusAndReadersReportDestroyedData() {
+        SimulationReport report = runSteady(
+                32,
+                network -> network.setHostWrapper((node, host) -> {
+                    node.getChunkStore().wipeChunks();
+                    return host;
+                }));
+
+        assertThat(report.lostChunkCount()).isEqualTo(320);
+        assertThat(report.lowestReplicaCount()).isZero();
+        assertThat(report.falseNotFoundCount()).isPositive();
+        assertThat(report.chunkP99Millis()).isInfinite();
+    }
+
+    private static SimulationReport runMixedWithChurn(long seed, int threadCount) {
+        return runSimulation(
+                new SimulationOptions(
+                        Scenario.FIFTH_AT_ONCE,
+                        120,
+                        Duration.ofMinutes(4),
+                        Duration.ZERO,
+                        seed,
+                        NetworkProfile.MIXED,
+                        ChurnModel.RETURNING,
+                        40,
+                        UnaryOperator.identity(),
+                        threadCount),
+                _ -> {});
+    }
+
+    private static SimulationReport runSteady(int nodeCount, Consumer<SimulatedNetwork> preparation) {
+        double fetchesPerSecond = Math.clamp(nodeCount, 60, 400);
+        return runSimulation(
+                new SimulationOptions(
+                        Scenario.STEADY,
+                        nodeCount,
+                        Duration.ofMinutes(nodeCount < 1_000 ? 3 : 1),
+                        Duration.ofSeconds(30),
+                        1,
+                        NetworkProfile.REFERENCE,
+                        ChurnModel.NONE,
+                        fetchesPerSecond,
+                        UnaryOperator.identity(),
+                        1),
+                preparation);
+    }
+
+    private static SimulationReport runSimulation(SimulationOptions options, Consumer<SimulatedNetwork> preparation) {
+        try (Simulation simulation = new Simulation(options, _ -> {})) {
+            preparation.accept(simulation.getNetwork());
+            return simulation.run();
+        }
+    }
+}
