@@ -1,0 +1,178 @@
+package org.zinder.zircon.testbed.storage;
+
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import java.util.Collections;
+import org.zinder.zircon.core.message.StorageAnswer.Comparison;
+import org.zinder.zircon.core.host.Cryptography;
+import java.time.Duration;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.host.Host;
+import java.util.stream.IntStream;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.model.KeySummary;
+import java.util.List;
+import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.model.Opaque;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+import java.util.SplittableRandom;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class LyingNeighborTest {
+    enum Lie {
+        DENIES_EVERYTHING,
+        SENDS_WRONG_CHUNKS,
+        INVENTS_KEYS,
+        INVENTS_SUMMARIES,
+        REFUSES_EVERYTHING
+    }
+
+    private static Answer falsify(Lie lie, StorageQuery query, Answer honest, RandomGenerator random) {
+        return switch (lie) {
+            case DENIES_EVERYTHING ->
+                query instanceof StorageQuery.Compare ? createComparison(List.of(), List.of()) : KeyState.DENIED;
+            case SENDS_WRONG_CHUNKS ->
+                switch (query) {
+                    case StorageQuery.Read _ -> new FetchResult.Found(SimulatedChunk.createRandom(random));
+                    case StorageQuery.Pull _ ->
+                        new StorageAnswer.Copy(SimulatedCryptography.stampChunk(SimulatedChunk.createRandom(random)));
+                    default -> honest;
+                };
+            case INVENTS_KEYS ->
+                query instanceof StorageQuery.Compare(Arc arc, _)
+                        ? createComparison(inventKeys(arc, random), List.of())
+                        : honest;
+            case INVENTS_SUMMARIES ->
+                query instanceof StorageQuery.Compare
+                        ? createComparison(
+                                List.of(), Collections.nCopies(Comparison.PART_COUNT, new KeySummary(1_000_000, 1)))
+                        : honest;
+            case REFUSES_EVERYTHING -> FetchResult.RETRY_LATER;
+        };
+    }
+
+    private static Comparison createComparison(List<ChunkKey> keys, List<KeySummary> parts) {
+        return new Comparison(NeighborView.UNLIMITED_RADIUS, keys, parts);
+    }
+
+    private static List<ChunkKey> inventKeys(Arc arc, RandomGenerator random) {
+        long step = Long.divideUnsigned(arc.span(), Comparison.MAX_KEY_COUNT);
+        return IntStream.range(0, Comparison.MAX_KEY_COUNT)
+                .mapToObj(index -> new ChunkKey(arc.start() + index * step, random.nextLong(), 0, 0))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void oneLiarPreventsNeitherRepairNorFetchesNorDenials(Lie lie) {
+        try (Archive archive = new Archive(1, 24)) {
+            archive.preloadChunks(300);
+            List<SimulatedNode> nodes = archive.network.getNodes();
+            RandomGenerator random = new SplittableRandom(2);
+            LyingTransport.install(nodes.get(5), (query, honest) -> falsify(lie, query, honest, random));
+            for (SimulatedNode node : nodes.subList(12, 18)) {
+                node.crash();
+                node.wipeDisk();
+                node.start();
+            }
+
+            assertThat(archive.fetchSavedChunks(nodes.subList(0, 4), 30))
+                    .hasOnlyElementsOfType(FetchResult.Found.class);
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(8))).isTrue();
+            Set<ChunkKey> savedKeys = Set.copyOf(archive.keys);
+            nodes.forEach(node ->
+                    node.getChunkStore().forEachKey(key -> assertThat(savedKeys.contains(key)).isTrue()));
+            archive.network.runFor(Duration.ofMinutes(1));
+            assertThat(archive.network.fetch(nodes.get(0), archive.createChunk().getKey()))
+                    .isEqualTo(FetchResult.NOT_FOUND);
+            assertThat(archive.sumCounter("repair_pull_failures")).isLessThan(2000);
+        }
+    }
+
+    @Test
+    void liarThatConfirmsEveryKeyCannotCauseTheEvictionOfLastCopies() {
+        try (Archive archive = new Archive(3, 24)) {
+            List<SimulatedNode> nodes = archive.network.getNodes();
+            LyingTransport.install(
+                    nodes.get(4),
+                    (query, honest) -> query instanceof StorageQuery.Probe ? KeyState.COMMITTED : honest);
+            nodes.forEach(node -> node.getChunkStore().setFailingWrites(true));
+            MemoryChunkStore store = nodes.get(8).getChunkStore();
+            for (int count = 0; count < 100; count++) {
+                store.putChunk(SimulatedCryptography.stampChunk(archive.createChunk()));
+            }
+            store.setCapacityBytes(store.getUsedBytes() / 2);
+            nodes.get(8).restart();
+            archive.network.runFor(Duration.ofMinutes(3));
+
+            assertThat(nodes.get(8).getProtocolNode().getStatus().storage().full())
+                    .isTrue();
+            assertThat(store.getChunkCount()).isEqualTo(100);
+        }
+    }
+
+    @Test
+    void chunkWithAForgedStampIsNeverStored() {
+        try (Archive archive = new Archive(4, 20)) {
+            SimulatedNode forger = archive.network.getNodes().getLast();
+            forger.setHostWrapper(host -> new Host(
+                    host.scheduler(),
+                    host.random(),
+                    host.transport(),
+                    new ForgingCryptography(host.cryptography()),
+                    host.chunkStore(),
+                    host.stateStore()));
+            forger.restart();
+            archive.network.runUntilReady(Duration.ofMinutes(1));
+            Chunk chunk = new SimulatedChunk(new ChunkKey(forger.getMember().getLocation(), 1, 2, 3));
+
+            assertThat(archive.network.insert(forger, chunk)).isFalse();
+            assertThat(archive.listHolders(chunk.getKey())).isEmpty();
+
+            forger.getChunkStore().putChunk(new StampedChunk(chunk, ForgingCryptography.FORGED_STAMP));
+            forger.restart();
+            archive.network.runFor(Duration.ofMinutes(1));
+
+            assertThat(archive.sumCounter("repair_quarantines")).isPositive();
+            assertThat(archive.listHolders(chunk.getKey())).containsExactly(forger);
+        }
+    }
+
+    private record ForgingCryptography(Cryptography delegate) implements Cryptography {
+        static final Opaque FORGED_STAMP = Opaque.of(new byte[StampedChunk.STAMP_SIZE_BYTES]);
+
+        @Override
+        public Handshake startHandshake() {
+            return delegate.startHandshake();
+        }
+
+        @Override
+        public @Nullable Acceptance acceptHandshake(Opaque offer) {
+            return delegate.acceptHandshake(offer);
+        }
+
+        @Override
+        public Opaque createStamp(ChunkKey key) {
+            return FORGED_STAMP;
+        }
+
+        @Override
+        public boolean verifyStamp(ChunkKey key, Opaque stamp) {
+            return delegate.verifyStamp(key, stamp);
+        }
+    }
+}
