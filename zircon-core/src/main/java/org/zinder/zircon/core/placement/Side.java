@@ -9,16 +9,21 @@ record Side(List<Node> nodes) {
     /** {@code midpoint} is half the distance to the neighbor along this side. Beyond it the neighbor is closer. */
     record Node(long midpoint, long radius) {
         long getDistance() {
-            return midpoint > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : 2 * midpoint;
+            return doubleSaturating(midpoint);
         }
 
         /** The first distance at which the neighbor is closer and its range covers the location. */
         long getTakeoverDistance() {
-            return Math.max(midpoint, getDistance() - radius);
+            return Math.max(midpoint, doubleSaturating(midpoint - radius / 2));
         }
 
         boolean isPreferredAt(long distance) {
             return distance >= getTakeoverDistance() && distance - getDistance() <= radius;
+        }
+
+        /** In a small network a neighbor may be more than half of the ring away along one side. */
+        private static long doubleSaturating(long value) {
+            return value > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : 2 * value;
         }
     }
 
@@ -31,6 +36,9 @@ record Side(List<Node> nodes) {
 
     /** The greatest distance at which fewer than {@code quota} neighbors are preferred to the node. */
     long getReplicaDistance(int quota) {
+        if (nodes.size() <= quota && nodes.stream().anyMatch(node -> node.radius() != NeighborView.UNLIMITED_RADIUS)) {
+            return getHorizon(); // No other node of this color can replace a range that ends.
+        }
         long[] takeovers = new long[nodes.size()];
         Arrays.setAll(takeovers, index -> nodes.get(index).getTakeoverDistance());
         Arrays.sort(takeovers);

@@ -1,36 +1,37 @@
 package org.zinder.zircon.testbed.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageAnswer.Comparison;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
-import java.util.Collections;
-import org.zinder.zircon.core.message.StorageAnswer.Comparison;
-import org.zinder.zircon.core.host.Cryptography;
-import java.time.Duration;
-import org.zinder.zircon.core.message.FetchResult;
-import org.zinder.zircon.core.host.Host;
-import java.util.stream.IntStream;
-import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.model.KeySummary;
-import java.util.List;
-import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
-import org.zinder.zircon.core.placement.NeighborView;
-import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Opaque;
-import java.util.random.RandomGenerator;
-import java.util.Set;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
-import java.util.SplittableRandom;
-import org.zinder.zircon.core.model.StampedChunk;
-import org.zinder.zircon.core.message.StorageAnswer;
-import org.zinder.zircon.core.message.StorageQuery;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class LyingNeighborTest {
     enum Lie {
@@ -53,8 +54,8 @@ class LyingNeighborTest {
                     default -> honest;
                 };
             case INVENTS_KEYS ->
-                query instanceof StorageQuery.Compare(Arc arc, _)
-                        ? createComparison(inventKeys(arc, random), List.of())
+                query instanceof StorageQuery.Compare compare
+                        ? createComparison(inventKeys(compare.arc(), random), List.of())
                         : honest;
             case INVENTS_SUMMARIES ->
                 query instanceof StorageQuery.Compare
@@ -94,8 +95,8 @@ class LyingNeighborTest {
                     .hasOnlyElementsOfType(FetchResult.Found.class);
             assertThat(archive.runUntilReplicated(Duration.ofMinutes(8))).isTrue();
             Set<ChunkKey> savedKeys = Set.copyOf(archive.keys);
-            nodes.forEach(node ->
-                    node.getChunkStore().forEachKey(key -> assertThat(savedKeys.contains(key)).isTrue()));
+            nodes.forEach(node -> node.getChunkStore()
+                    .forEachKey(key -> assertThat(savedKeys.contains(key)).isTrue()));
             archive.network.runFor(Duration.ofMinutes(1));
             assertThat(archive.network.fetch(nodes.get(0), archive.createChunk().getKey()))
                     .isEqualTo(FetchResult.NOT_FOUND);
@@ -108,8 +109,7 @@ class LyingNeighborTest {
         try (Archive archive = new Archive(3, 24)) {
             List<SimulatedNode> nodes = archive.network.getNodes();
             LyingTransport.install(
-                    nodes.get(4),
-                    (query, honest) -> query instanceof StorageQuery.Probe ? KeyState.COMMITTED : honest);
+                    nodes.get(4), (query, honest) -> query instanceof StorageQuery.Probe ? KeyState.COMMITTED : honest);
             nodes.forEach(node -> node.getChunkStore().setFailingWrites(true));
             MemoryChunkStore store = nodes.get(8).getChunkStore();
             for (int count = 0; count < 100; count++) {

@@ -1,0 +1,77 @@
+package org.zinder.zircon.core.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageAnswer.Comparison;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.message.StorageNotice;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.StampedChunk;
+
+class StorageCodecTest {
+    private static final ChunkKey KEY = new ChunkKey(1, 2, 3, 4);
+    private static final String KEY_HEX = "0000000000000001000000000000000200000000000000030000000000000004";
+    private static final StampedChunk STAMPED =
+            new StampedChunk(Chunk.of(new byte[Chunk.SIZE_BYTES]), Opaque.of(new byte[StampedChunk.STAMP_SIZE_BYTES]));
+
+    @Test
+    void everyStorageMessageSurvivesARoundTripWithinTheSizeLimit() {
+        List<Message> messages = new ArrayList<>(List.of(new StorageNotice.Range(5)));
+        Stream.of(
+                        new StorageQuery.Store(STAMPED),
+                        new StorageQuery.Probe(KEY),
+                        new StorageQuery.Read(KEY),
+                        new StorageQuery.Pull(KEY, true),
+                        new StorageQuery.Compare(Arc.WHOLE_RING, new KeySummary(1, -2)))
+                .forEach(query -> messages.add(new Message.Request(1, query)));
+        Stream.concat(
+                        Stream.of(KeyState.values()),
+                        Stream.of(
+                                new StorageAnswer.Stored(),
+                                new StorageAnswer.Copy(STAMPED),
+                                new StorageAnswer.Busy(),
+                                new Comparison(7, Collections.nCopies(Comparison.MAX_KEY_COUNT, KEY), List.of()),
+                                new Comparison(
+                                        7, List.of(), Collections.nCopies(Comparison.PART_COUNT, KeySummary.EMPTY))))
+                .forEach(answer -> messages.add(new Message.Response(1, answer)));
+
+        for (Message message : messages) {
+            byte[] bytes = MessageCodec.encode(message);
+            assertThat(bytes.length).isLessThanOrEqualTo(MessageCodec.MAX_MESSAGE_BYTES);
+            assertThat(MessageCodec.decode(ByteBuffer.wrap(bytes))).isEqualTo(message);
+        }
+    }
+
+    @Test
+    void comparisonHasTheDocumentedBytes() {
+        byte[] bytes = HexFormat.of().parseHex("0300000009" + "0705" + "7fffffffffffffff" + "0001" + KEY_HEX + "0000");
+
+        assertThat(MessageCodec.decode(ByteBuffer.wrap(bytes)))
+                .isEqualTo(new Message.Response(9, new Comparison(Long.MAX_VALUE, List.of(KEY), List.of())));
+    }
+
+    @Test
+    void negativeRadiusAndOversizedKeyListAreRejected() {
+        List<ChunkKey> keys = Collections.nCopies(Comparison.MAX_KEY_COUNT + 1, KEY);
+        for (Message message :
+                List.of(new StorageNotice.Range(-1), new Message.Response(1, new Comparison(0, keys, List.of())))) {
+            assertThatThrownBy(() -> MessageCodec.decode(ByteBuffer.wrap(MessageCodec.encode(message))))
+                    .isInstanceOf(MalformedMessageException.class);
+        }
+    }
+}
