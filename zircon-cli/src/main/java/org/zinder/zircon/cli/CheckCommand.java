@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 @Command(
         description = {
             "Count the replicas of every chunk of a link, and report each file's health.",
-            "A node can count three quarters of the replicas, so 9 is a full set of 12. Exits with 3 if a file is lost,"
+            "A node cannot count those of its own color, so about 9 of 12 is a full set. Exits with 3 if a file is lost,"
                     + " and with 75 if counts timed out."
         })
 final class CheckCommand extends ReadCommand {

@@ -2,6 +2,7 @@ package org.zinder.zircon.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +40,18 @@ abstract class ReadCommand extends TransferCommand {
     /** A link that was wrapped and pasted without quotes arrives as several arguments. */
     final LinkTarget parseTarget() throws IOException {
         String text = String.join(" ", linkArguments);
-        return LinkTarget.parse(
-                text.equals(STANDARD_STREAM)
-                        ? new String(System.in.readNBytes(LinkTarget.MAX_TEXT_LENGTH + 1), UTF_8)
-                        : text);
+        return text.equals(STANDARD_STREAM) ? readTarget() : LinkTarget.parse(text);
+    }
+
+    /** Reads until a line completes the link, so that a person who pastes it need not type an end of file. */
+    private static LinkTarget readTarget() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (int next; bytes.size() <= LinkTarget.MAX_TEXT_LENGTH && (next = System.in.read()) >= 0; ) {
+            bytes.write(next);
+            if (next == '\n' && LinkTarget.hasCompleteId(bytes.toString(UTF_8))) {
+                break;
+            }
+        }
+        return LinkTarget.parse(bytes.toString(UTF_8));
     }
 }

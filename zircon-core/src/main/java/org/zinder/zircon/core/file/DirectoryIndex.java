@@ -108,6 +108,23 @@ public final class DirectoryIndex {
         return low;
     }
 
+    /** How many consecutive pages, up to {@code maxCount}, can hold paths that start with {@code prefix}. */
+    public int countPages(int firstPageIndex, String prefix, int maxCount) {
+        return (int) pages.stream()
+                .skip(firstPageIndex)
+                .limit(maxCount)
+                .takeWhile(
+                        page -> page.firstPath().startsWith(prefix) || EntryPaths.compare(page.firstPath(), prefix) < 0)
+                .count();
+    }
+
+    /** The total length of {@code pageCount} consecutive pages. */
+    public long getLength(int firstPageIndex, int pageCount) {
+        return pages.subList(firstPageIndex, firstPageIndex + pageCount).stream()
+                .mapToLong(Page::length)
+                .sum();
+    }
+
     /** Decodes and validates the entries of page {@code pageIndex}. */
     public List<FileEntry> decodePage(int pageIndex, byte[] bytes) {
         Page page = pages.get(pageIndex);

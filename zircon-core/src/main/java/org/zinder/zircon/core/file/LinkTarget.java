@@ -19,15 +19,27 @@ public record LinkTarget(FileLink link, String path) {
             throw new IllegalArgumentException(
                     "a link has at most " + MAX_TEXT_LENGTH + " characters, got " + text.length());
         }
-        int idStart = skipSeparators(text, 0);
-        String leadingText = text.substring(0, idStart);
-        if (text.regionMatches(true, idStart, SCHEME, 0, SCHEME.length())) {
-            idStart = skipSeparators(text, idStart + SCHEME.length());
+        int idStart = findIdStart(text);
+        String id = extractId(text, idStart);
+        if (id.length() != FileLink.ID_LENGTH) {
+            throw new IllegalArgumentException("the link is damaged: expected " + FileLink.ID_LENGTH
+                    + " letters and digits after " + FileLink.SCHEME_PREFIX + ", got " + id.length());
         }
         int pathStart = text.indexOf('/', idStart);
-        String id = extractId(text.substring(idStart, pathStart < 0 ? text.length() : pathStart));
+        String leadingText = text.substring(0, skipSeparators(text, 0));
         String path = pathStart < 0 ? "" : extractPath(text.substring(pathStart + 1), leadingText);
         return new LinkTarget(FileLink.decodeId(id), path);
+    }
+
+    /** False if {@code text} may be the first lines of a wrapped link. */
+    public static boolean hasCompleteId(String text) {
+        return extractId(text, findIdStart(text)).length() >= FileLink.ID_LENGTH;
+    }
+
+    private static int findIdStart(String text) {
+        int start = skipSeparators(text, 0);
+        boolean hasScheme = text.regionMatches(true, start, SCHEME, 0, SCHEME.length());
+        return hasScheme ? skipSeparators(text, start + SCHEME.length()) : start;
     }
 
     private static int skipSeparators(String text, int start) {
@@ -39,17 +51,12 @@ public record LinkTarget(FileLink link, String path) {
     }
 
     /** Drops all but letters and digits. The checksum decides whether what remains is the original id. */
-    private static String extractId(String text) {
+    private static String extractId(String text, int idStart) {
         StringBuilder id = new StringBuilder();
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character < 128 && Character.isLetterOrDigit(character)) {
-                id.append(character);
+        for (int index = idStart; index < text.length() && text.charAt(index) != '/'; index++) {
+            if (text.charAt(index) < 128 && Character.isLetterOrDigit(text.charAt(index))) {
+                id.append(text.charAt(index));
             }
-        }
-        if (id.length() != FileLink.ID_LENGTH) {
-            throw new IllegalArgumentException("the link is damaged: expected " + FileLink.ID_LENGTH
-                    + " letters and digits after " + FileLink.SCHEME_PREFIX + ", got " + id.length());
         }
         return id.toString();
     }

@@ -31,15 +31,26 @@ final class DirectoryExtractor {
         this.root = root;
         createdDirectory = root;
         int tableBytes = DirectoryIndex.decodeTableLength(stream.readBytes(DirectoryIndex.HEADER_BYTES));
+        stream.seekRange(DirectoryIndex.HEADER_BYTES, tableBytes);
         DirectoryIndex index = DirectoryIndex.decodeTable(stream.readBytes(tableBytes));
         index.verifySize(stream.getContent().sizeBytes());
-        for (int pageIndex = 0; pageIndex < index.getPages().size(); pageIndex++) {
-            for (FileEntry entry : index.decodePage(
-                    pageIndex, stream.readBytes(index.getPages().get(pageIndex).length()))) {
-                if (entry.path().startsWith(prefix)) {
-                    entries.add(entry);
-                }
-            }
+        readEntries(index);
+    }
+
+    private void readEntries(DirectoryIndex index) throws IOException {
+        int firstPageIndex = index.findPageIndex(prefix);
+        int pageCount = index.countPages(firstPageIndex, prefix, Integer.MAX_VALUE);
+        if (pageCount > 0) {
+            stream.seekRange(index.getPages().get(firstPageIndex).offset(), index.getLength(firstPageIndex, pageCount));
+        }
+        for (int pageIndex = firstPageIndex; pageIndex < firstPageIndex + pageCount; pageIndex++) {
+            index
+                    .decodePage(
+                            pageIndex,
+                            stream.readBytes(index.getPages().get(pageIndex).length()))
+                    .stream()
+                    .filter(entry -> entry.path().startsWith(prefix))
+                    .forEach(entries::add);
         }
     }
 
@@ -69,9 +80,7 @@ final class DirectoryExtractor {
             throw discardConflictingContent();
         }
         long resumeOffset = first.offset() + presentBytes;
-        if (resumeOffset < entries.getLast().getEndOffset()) {
-            stream.seekRange(resumeOffset, entries.getLast().getEndOffset());
-        }
+        stream.seekRange(resumeOffset, entries.getLast().getEndOffset() - resumeOffset);
         try {
             writeEntry(first, first.sizeBytes() - presentBytes, CREATE, listener);
             for (FileEntry entry : entries.subList(firstIndex + 1, entries.size())) {

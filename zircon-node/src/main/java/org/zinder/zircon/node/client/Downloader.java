@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -33,7 +34,7 @@ public final class Downloader {
 
     /** Writes one file to {@code output}, and returns its size. */
     public long download(LinkTarget target, OutputStream output) throws IOException {
-        try (ResumingStream stream = new ResumingStream(client, target, 0)) {
+        try (ResumingStream stream = new ResumingStream(client, target, 0, ZirconClient.TO_END)) {
             if (stream.getContent().kind() == ContentKind.DIRECTORY) {
                 throw new IllegalArgumentException(
                         "the link names a directory, which cannot be written to a stream; append /PATH to select a file");
@@ -56,7 +57,9 @@ public final class Downloader {
             Path partialPath = staging.getContentPath();
             // The last byte is requested again because a range that starts at the end of the file is invalid.
             long offset = Files.isRegularFile(partialPath) ? Math.max(0, Files.size(partialPath) - 1) : 0;
-            try (ResumingStream stream = new ResumingStream(client, target, offset)) {
+            // A resumed directory needs its listing first, and the node must not read ahead into finished files.
+            long length = Files.isDirectory(partialPath) ? ChunkCipher.BLOCK_BYTES : ZirconClient.TO_END;
+            try (ResumingStream stream = new ResumingStream(client, target, offset, length)) {
                 boolean isDirectory = stream.getContent().kind() == ContentKind.DIRECTORY;
                 Path path = usesPublishedName ? LocalFiles.resolveInside(output, getName(target, stream)) : output;
                 boolean mayReplace = !usesPublishedName && !isDirectory;

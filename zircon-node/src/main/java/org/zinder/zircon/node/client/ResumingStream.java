@@ -15,6 +15,9 @@ final class ResumingStream implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final int BUFFER_BYTES = 131_072;
 
+    /** Reading this much costs less than the round trips of a new request. */
+    private static final int MAX_SKIP_BYTES = 1 << 20;
+
     private final ZirconClient client;
     private final LinkTarget target;
     private final byte[] buffer = new byte[BUFFER_BYTES];
@@ -22,23 +25,29 @@ final class ResumingStream implements AutoCloseable {
     private long offset;
     private long endOffset;
 
-    ResumingStream(ZirconClient client, LinkTarget target, long offset) throws IOException {
+    ResumingStream(ZirconClient client, LinkTarget target, long offset, long length) throws IOException {
         this.client = client;
         this.target = target;
         this.offset = offset;
-        content = client.open(target, offset, ZirconClient.TO_END);
-        endOffset = content.sizeBytes();
+        content = client.open(target, offset, length);
+        endOffset =
+                length == ZirconClient.TO_END ? content.sizeBytes() : Math.min(content.sizeBytes(), offset + length);
     }
 
     RemoteContent getContent() {
         return content;
     }
 
-    /** Continues with another non-empty range. */
-    void seekRange(long newOffset, long newEndOffset) throws IOException {
-        if (newOffset != offset || newEndOffset != endOffset) {
+    /** Continues at {@code newOffset}, with a new request unless the current one soon delivers the whole range. */
+    void seekRange(long newOffset, long length) throws IOException {
+        if (length == 0) {
+            return;
+        }
+        if (newOffset >= offset && newOffset - offset <= MAX_SKIP_BYTES && newOffset + length <= endOffset) {
+            copyTo(OutputStream.nullOutputStream(), newOffset - offset, _ -> {});
+        } else {
             offset = newOffset;
-            endOffset = newEndOffset;
+            endOffset = newOffset + length;
             reopen();
         }
     }

@@ -1,6 +1,8 @@
 package org.zinder.zircon.node.client;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -23,6 +25,8 @@ final class UploadMonitor implements AutoCloseable {
     private final Lock observerLock = new ReentrantLock();
     private final ZirconClient client;
     private final Observer observer;
+    private volatile boolean started;
+    private volatile boolean ended;
 
     UploadMonitor(ZirconClient client, Observer observer) {
         this.client = client;
@@ -32,6 +36,19 @@ final class UploadMonitor implements AutoCloseable {
 
     String getUploadId() {
         return uploadId;
+    }
+
+    /**
+     * Ends {@code content} early once the node has dropped the upload. The response that gives the reason can be read
+     * only after the request's body.
+     */
+    InputStream limitToUpload(InputStream content) {
+        return new FilterInputStream(content) {
+            @Override
+            public int read(byte[] target, int offset, int length) throws IOException {
+                return ended ? -1 : super.read(target, offset, length);
+            }
+        };
     }
 
     /** After this returns, the observer is not called again. */
@@ -58,7 +75,9 @@ final class UploadMonitor implements AutoCloseable {
     private void pollOnce() {
         try {
             Optional<UploadProgress> progress = client.getUploadProgress(uploadId);
+            ended = started && progress.isEmpty();
             if (progress.isPresent()) {
+                started = true;
                 notifyObserver(progress.get());
             }
         } catch (IOException ignored) {

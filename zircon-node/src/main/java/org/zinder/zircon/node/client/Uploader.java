@@ -34,7 +34,7 @@ public final class Uploader {
     public FileLink upload(Metadata metadata, InputStream content) throws IOException {
         try (UploadMonitor monitor = new UploadMonitor(
                 client, progress -> listener.onProgress(progress.savedBytes(), ProgressListener.UNKNOWN_TOTAL))) {
-            return client.publish(metadata, content, monitor.getUploadId(), null);
+            return client.publish(metadata, monitor.limitToUpload(content), monitor.getUploadId(), null);
         }
     }
 
@@ -76,7 +76,8 @@ public final class Uploader {
         FileLink publish() throws IOException {
             try (InputStream content = source.openContent();
                     UploadMonitor monitor = new UploadMonitor(client, this::recordProgress)) {
-                return client.publish(source.getMetadata(), content, monitor.getUploadId(), initialToken);
+                return client.publish(
+                        source.getMetadata(), monitor.limitToUpload(content), monitor.getUploadId(), initialToken);
             } catch (IllegalArgumentException e) {
                 // The node refused the request, perhaps for a damaged token, which must not block the next upload.
                 resumeFile.delete();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
 
 /** Translates the exceptions of blocking calls into those of streams. */
 final class Blocking {
@@ -12,6 +13,13 @@ final class Blocking {
     }
 
     private Blocking() {}
+
+    static void acquireLock(Lock lock) throws IOException {
+        await(() -> {
+            lock.lockInterruptibly();
+            return lock;
+        });
+    }
 
     static <T> T await(Call<T> call) throws IOException {
         try {

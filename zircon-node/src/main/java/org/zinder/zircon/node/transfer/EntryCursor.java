@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.EntryPaths;
@@ -48,35 +47,17 @@ final class EntryCursor {
     }
 
     private boolean readPage() throws IOException {
-        if (!isCandidatePage(pageIndex)) {
-            return false;
-        }
         if (batch.available() == 0) {
-            fetchBatch();
+            int pageCount = index.countPages(pageIndex, prefix, batchPageCount);
+            if (pageCount == 0) {
+                return false;
+            }
+            long offset = index.getPages().get(pageIndex).offset();
+            batch = new ByteArrayInputStream(content.readRange(offset, index.getLength(pageIndex, pageCount)));
+            batchPageCount = Math.min(2 * batchPageCount, MAX_BATCH_PAGE_COUNT);
         }
-        entries = index.decodePage(
-                        pageIndex,
-                        batch.readNBytes(index.getPages().get(pageIndex).length()))
-                .iterator();
-        pageIndex++;
+        byte[] page = batch.readNBytes(index.getPages().get(pageIndex).length());
+        entries = index.decodePage(pageIndex++, page).iterator();
         return true;
-    }
-
-    private void fetchBatch() throws IOException {
-        List<DirectoryIndex.Page> pages = index.getPages();
-        long length = 0;
-        for (int count = 0; count < batchPageCount && isCandidatePage(pageIndex + count); count++) {
-            length += pages.get(pageIndex + count).length();
-        }
-        batch = new ByteArrayInputStream(content.readRange(pages.get(pageIndex).offset(), length));
-        batchPageCount = Math.min(2 * batchPageCount, MAX_BATCH_PAGE_COUNT);
-    }
-
-    private boolean isCandidatePage(int candidateIndex) {
-        if (candidateIndex >= index.getPages().size()) {
-            return false;
-        }
-        String firstPath = index.getPages().get(candidateIndex).firstPath();
-        return firstPath.startsWith(prefix) || EntryPaths.compare(firstPath, prefix) < 0;
     }
 }

@@ -16,7 +16,8 @@ final class InsertWindow implements AutoCloseable {
     /** How far the upload may advance past its oldest unsaved chunk. */
     private static final int MAX_TRACKED_COUNT = 4096;
 
-    private static final int MAX_ATTEMPTS = 4;
+    /** The session has already retried each insert for many seconds before it reports a failure. */
+    private static final int MAX_ATTEMPTS = 2;
 
     /** The encoder's stripe is charged here too. */
     private static final int BASE_CHUNK_COUNT = Stripe.MAX_CHUNK_COUNT + MIN_IN_FLIGHT_COUNT;

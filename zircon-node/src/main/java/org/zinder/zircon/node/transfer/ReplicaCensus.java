@@ -10,7 +10,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 /** The replica counts of the chunks of one stripe. */
 final class ReplicaCensus {
     static final int UNKNOWN_COUNT = -1;
-    private static final int MAX_ATTEMPTS = 3;
+    private static final int MAX_ATTEMPTS = 2;
 
     private final CallerThreadSession requests;
     private final Stripe stripe;

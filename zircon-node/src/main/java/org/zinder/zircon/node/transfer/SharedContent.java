@@ -28,7 +28,7 @@ final class SharedContent {
     }
 
     ChunkTree getTree() throws IOException {
-        treeLock.lock();
+        Blocking.acquireLock(treeLock);
         try {
             if (tree == null) {
                 tree = new ChunkTree(session, link);
@@ -40,7 +40,7 @@ final class SharedContent {
     }
 
     DirectoryIndex getDirectoryIndex() throws IOException {
-        directoryLock.lock();
+        Blocking.acquireLock(directoryLock);
         try {
             if (directoryIndex == null) {
                 directoryIndex = fetchDirectoryIndex();

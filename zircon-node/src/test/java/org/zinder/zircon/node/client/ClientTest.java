@@ -134,9 +134,7 @@ class ClientTest {
         assertThatThrownBy(() -> interrupted.download(target, path)).hasMessage("interrupted");
         assertThat(path).doesNotExist();
         // The resumed download cannot succeed if it needs anything that it already has.
-        network.getInsertedKeys()
-                .subList(6 * Stripe.MAX_CHUNK_COUNT, 11 * Stripe.MAX_CHUNK_COUNT)
-                .forEach(network::removeChunk);
+        network.getInsertedKeys().subList(1, 11 * Stripe.MAX_CHUNK_COUNT).forEach(network::removeChunk);
         assertThat(downloader.download(target, path).resumedBytes()).isGreaterThanOrEqualTo(25_000_000);
         assertThat(Files.mismatch(isDirectory ? path.resolve("b.mp4") : path, file))
                 .isEqualTo(-1);
@@ -147,7 +145,7 @@ class ClientTest {
     void downloadContinuesAfterTheNodeAbortsTheResponse() throws IOException {
         LinkTarget target = uploadPath(Files.write(input.resolve("a.mp4"), video));
         Set<ChunkKey> failingKeys = Set.copyOf(network.getInsertedKeys().subList(700, 705));
-        AtomicInteger remainingFailures = new AtomicInteger(3 * failingKeys.size());
+        AtomicInteger remainingFailures = new AtomicInteger(2 * failingKeys.size());
         network.setFetchHandler(key -> failingKeys.contains(key) && remainingFailures.getAndDecrement() > 0
                 ? CompletableFuture.completedFuture(FetchResult.RETRY_LATER)
                 : network.answerFetch(key));
