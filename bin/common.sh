@@ -2,6 +2,9 @@
 
 readonly MINIMUM_JAVA_VERSION=25
 
+# The ahead-of-time cache is valid only with the options that it was recorded with.
+readonly COMMON_JAVA_OPTIONS=(--enable-native-access=ALL-UNNAMED -XX:+UseCompactObjectHeaders -XX:-UsePerfData)
+
 exit_with_error() {
   echo "zircon: $1" >&2
   exit 1
@@ -70,10 +73,23 @@ run_build() {
     head -n 20 "$log_file"
     exit_with_error "the build failed; the full output is in $log_file"
   fi
+  local jar=$staging_directory/zircon-cli/target/zircon.jar
+  "$JAVA_HOME/bin/java" -cp "$jar" org.zinder.zircon.cli.ClassFileUpgrade "$jar"
   mkdir -p "$build_directory"
   cp "$staging_directory/zircon-node/target/classes/org/zinder/zircon/node/runtime/node.options" "$build_directory"
-  mv "$staging_directory/zircon-cli/target/zircon.jar" "$build_directory"
+  mv "$jar" "$build_directory"
+  record_startup_cache "$JAVA_HOME/bin/java" "$build_directory" "$staging_directory" >>"$log_file" 2>&1 ||
+    echo "zircon: commands will start more slowly, because recording the start-up cache failed; see $log_file"
   delete_old_builds
+}
+
+# Writes client.aot next to zircon.jar. Arguments: the java program, the JAR's directory, a temporary directory.
+# Cached adapter code is specific to one CPU model, and replaying method profiles slows a short command.
+record_startup_cache() {
+  mkdir "$3/training" &&
+    "$1" "${COMMON_JAVA_OPTIONS[@]}" -XX:+UseSerialGC -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
+      -XX:-AOTRecordTraining -XX:AOTCacheOutput="$3/client.aot" -cp "$2/zircon.jar" org.zinder.zircon.cli.StartupTraining "$3/training" &&
+    mv "$3/client.aot" "$2"
 }
 
 # Keeps the three newest builds. A running process keeps its deleted JAR open.

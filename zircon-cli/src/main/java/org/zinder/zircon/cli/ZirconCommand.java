@@ -33,6 +33,8 @@ public final class ZirconCommand {
     boolean versionRequested;
 
     public static void main(String[] arguments) {
+        // Otherwise picocli searches the class path for Groovy.
+        System.setProperty("picocli.disable.closures", "true");
         System.exit(createCommandLine(arguments).execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
     }
 
