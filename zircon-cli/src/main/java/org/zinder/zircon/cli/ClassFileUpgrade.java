@@ -27,7 +27,8 @@ final class ClassFileUpgrade {
         ClassFile classFile = ClassFile.of(ClassFile.StackMapsOption.GENERATE_STACK_MAPS);
         try (FileSystem jar = FileSystems.newFileSystem(Path.of(arguments[0]));
                 Stream<Path> entries = Files.list(jar.getPath("picocli"))) {
-            for (Path entry : entries.filter(path -> path.toString().endsWith(".class")).toList()) {
+            for (Path entry :
+                    entries.filter(path -> path.toString().endsWith(".class")).toList()) {
                 Files.write(entry, classFile.transformClass(classFile.parse(entry), UPGRADE));
             }
         }

@@ -1,6 +1,8 @@
 package org.zinder.zircon.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -9,9 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
@@ -36,7 +35,9 @@ final class StartupTraining {
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         Path inviteFile = directory.resolve("invite");
-        Authority.createInMemory(List.of(InetSocketAddress.createUnresolved("unused.invalid", 1)), 12).mintInvite(Role.PUBLISHER).write(inviteFile);
+        Authority.createInMemory(List.of(InetSocketAddress.createUnresolved("unused.invalid", 1)), 12)
+                .mintInvite(Role.PUBLISHER)
+                .write(inviteFile);
         Path collection = Files.createDirectory(directory.resolve("collection"));
         Path file = Files.write(collection.resolve("file.bin"), new byte[FILE_SIZE_BYTES]);
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -48,7 +49,6 @@ final class StartupTraining {
                 String link = runCommand("put", dataOption, input.toString());
                 runCommand("get", dataOption, link, "--output=" + directory.resolve(input.getFileName() + ".copy"));
             }
-            runCommand("status", dataOption, "--json");
             runCommand("--help");
         }
     }
@@ -56,7 +56,9 @@ final class StartupTraining {
     /** Returns the command's stdout. */
     private static String runCommand(String... arguments) {
         StringWriter output = new StringWriter();
-        int exitCode = ZirconCommand.createCommandLine(arguments).setOut(new PrintWriter(output)).execute(arguments);
+        int exitCode = ZirconCommand.createCommandLine(arguments)
+                .setOut(new PrintWriter(output))
+                .execute(arguments);
         if (exitCode != ExitCode.SUCCESS.getValue()) {
             throw new IllegalStateException("zircon " + arguments[0] + " exited with " + exitCode);
         }

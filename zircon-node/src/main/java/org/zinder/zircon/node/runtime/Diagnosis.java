@@ -33,7 +33,7 @@ enum Diagnosis {
             "info",
             "The donated disk space is full, so this node covers fewer keys. Nothing is lost; raise 'storage' to hold"
                     + " more."),
-    JOINING("info", "Joining the network."),
+    JOINING("info", "Joining the network, which needs at least 16 reachable nodes."),
     CATCHING_UP("info", "Catching up with its neighbors on which chunks it should hold. No action is needed."),
     NO_TUNNELS("info", "Building tunnels. Fetches answer retry-later until one is ready.");
 

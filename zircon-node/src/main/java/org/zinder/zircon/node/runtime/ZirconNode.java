@@ -32,6 +32,7 @@ public final class ZirconNode implements AutoCloseable {
     private final ProtocolNode protocol;
     private final LocalChunkNetwork chunkNetwork;
     private final ApiEndpoint apiEndpoint;
+    private long startNanos;
 
     /** The order of {@code resources.push} is the reverse of the shutdown sequence. */
     private ZirconNode(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources)
@@ -67,7 +68,10 @@ public final class ZirconNode implements AutoCloseable {
 
         ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), directory.getApiToken()));
         resources.push(this::stopProtocol);
-        loop.runAndWait(protocol::start);
+        loop.runAndWait(() -> {
+            startNanos = loop.getNanoTime();
+            protocol.start();
+        });
         apiEndpoint = directory.publishEndpoint(apiServer.getAddress());
     }
 
@@ -111,7 +115,10 @@ public final class ZirconNode implements AutoCloseable {
                     traffic.receivedBytesPerSecond(),
                     transport.getUplinkBytesPerSecond());
             return StatusReport.create(
-                    protocol.getStatus(), Duration.ofNanos(loop.getNanoTime()), bandwidth, loop.getFailedTaskCount());
+                    protocol.getStatus(),
+                    Duration.ofNanos(loop.getNanoTime() - startNanos),
+                    bandwidth,
+                    loop.getFailedTaskCount());
         });
     }
 
