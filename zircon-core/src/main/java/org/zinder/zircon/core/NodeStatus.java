@@ -9,7 +9,7 @@ import org.zinder.zircon.core.storage.StorageStatus;
 /**
  * A snapshot of one node. It contains no key and no peer ({@code no-traces}).
  *
- * @param ready whether the node has tunnels to fetch through and, on the ring, has settled and synced
+ * @param ready whether the node has tunnels to fetch through and, on the ring, has synced
  * @param networkIntact the result of the size test
  * @param inviteConflict whether another running node uses this node's invite
  * @param counters monotonic event counts by snake_case name

@@ -101,7 +101,7 @@ public final class ProtocolNode {
                 peers.getRoutingTable().size(),
                 tunnels.listLinkedGuards().size());
         return new NodeStatus(
-                client.isReady() && (ring.isKnownOffRing() || (ring.isSettled() && storageStatus.synced())),
+                client.isReady() && (ring.isKnownOffRing() || (ring.isOnRing() && storageStatus.synced())),
                 peers.getSelf().role(),
                 peers.getSelf().color(),
                 peers.getReachability(),

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,6 +27,8 @@ public final class Dialer {
 
     private static final long FAILURE_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
 
+    private static final long NAT_MAPPING_NANOS = Duration.ofMinutes(2).toNanos();
+
     private final Host host;
     private final PeerTable peers;
     private final Counters counters;
@@ -33,6 +36,7 @@ public final class Dialer {
     private final TokenBucket budget;
     private final Map<NodeId, List<Consumer<@Nullable Peer>>> callbacksByDialedId = new HashMap<>(4);
     private final Map<Contact, Long> failedAtNanosByContact = new HashMap<>(4);
+    private final LinkedHashMap<InetSocketAddress, Long> contactedAtNanosByAddress = new LinkedHashMap<>(4);
 
     /** {@code holePunchRequester} asks a contact behind NAT, through the network, to admit a dial from this node. */
     public Dialer(Host host, PeerTable peers, Counters counters, Consumer<Contact> holePunchRequester) {
@@ -90,6 +94,7 @@ public final class Dialer {
             return;
         }
         counters.increment(Counters.Event.DIALS);
+        recordContact(address);
         host.transport().dial(address, link -> {
             if (link == null) {
                 counters.increment(Counters.Event.DIAL_FAILURES);
@@ -100,8 +105,32 @@ public final class Dialer {
         });
     }
 
-    /** Excludes {@code contact} from {@link #isDialable} for a while. */
-    public void recordFailure(Contact contact) {
+    public void punchHole(InetSocketAddress address) {
+        recordContact(address);
+        host.transport().punchHole(address);
+    }
+
+    /** Notes that this node has just sent a datagram to {@code address}. */
+    public void recordContact(InetSocketAddress address) {
+        removeExpiredMappings();
+        contactedAtNanosByAddress.putLast(address, host.scheduler().getNanoTime());
+    }
+
+    /** Whether a NAT in front of this node may still admit datagrams from {@code address}. */
+    public boolean hasRecentlyContacted(InetSocketAddress address) {
+        removeExpiredMappings();
+        return contactedAtNanosByAddress.containsKey(address);
+    }
+
+    private void removeExpiredMappings() {
+        long oldestNanos = host.scheduler().getNanoTime() - NAT_MAPPING_NANOS;
+        while (!contactedAtNanosByAddress.isEmpty()
+                && contactedAtNanosByAddress.firstEntry().getValue() < oldestNanos) {
+            contactedAtNanosByAddress.pollFirstEntry();
+        }
+    }
+
+    private void recordFailure(Contact contact) {
         long nowNanos = host.scheduler().getNanoTime();
         failedAtNanosByContact.values().removeIf(failedAtNanos -> nowNanos - failedAtNanos > FAILURE_MEMORY_NANOS);
         failedAtNanosByContact.put(contact, nowNanos);

@@ -17,13 +17,12 @@ final class Introductions {
 
     private static final int PER_SECOND = 4;
 
-    private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
     private final TokenBucket budget;
 
     Introductions(Host host, PeerTable peers, Dialer dialer) {
-        this.host = host;
+
         this.peers = peers;
         this.dialer = dialer;
         this.budget = new TokenBucket(host.scheduler(), BURST, PER_SECOND);
@@ -36,7 +35,7 @@ final class Introductions {
         }
         switch (operation) {
             case Operation.PunchHole punch -> {
-                host.transport().punchHole(punch.dialerAddress());
+                dialer.punchHole(punch.dialerAddress());
                 callback.accept(new Answer.Outcome(true));
             }
             case Operation.DialBack dialBack -> dialBack(dialBack.subject(), callback);

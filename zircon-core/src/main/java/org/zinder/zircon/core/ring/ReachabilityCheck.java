@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
@@ -25,29 +26,33 @@ import org.zinder.zircon.core.support.Backoff;
  */
 final class ReachabilityCheck {
     private static final Duration RECHECK_INTERVAL = Duration.ofHours(1);
+    private static final Duration UNREACHABLE_RECHECK_INTERVAL = Duration.ofMinutes(10);
 
     /** Rounds without a tester after which a node assumes that it is reachable. */
     private static final int MAX_UNTESTED_ROUNDS = 3;
 
     private final Host host;
     private final PeerTable peers;
+    private final Dialer dialer;
     private final Router router;
     private final Runnable changeListener;
     private final Alarm alarm;
     private final Backoff backoff;
+
     private @Nullable InetSocketAddress verifiedAddress;
     private @Nullable Reachability unconfirmedResult;
     private int untestedRoundCount;
     private boolean running;
     private boolean started;
 
-    ReachabilityCheck(Host host, PeerTable peers, Router router, Runnable changeListener) {
+    ReachabilityCheck(Host host, PeerTable peers, Dialer dialer, Router router, Runnable changeListener) {
+        this.dialer = dialer;
         this.host = host;
         this.peers = peers;
         this.router = router;
         this.changeListener = changeListener;
         this.alarm = new Alarm(host.scheduler(), this::startRound);
-        this.backoff = new Backoff(Duration.ofMillis(400), Duration.ofMinutes(10), host.random());
+        this.backoff = new Backoff(Duration.ofMillis(400), Duration.ofMinutes(1), host.random());
     }
 
     /** Whether this node is a reader, or a volunteer that a test has found unreachable. */
@@ -56,7 +61,11 @@ final class ReachabilityCheck {
     }
 
     void onPeerChanged(Peer peer) {
-        if (peers.getSelf().role() == Role.READER || peer.isClosed()) {
+        if (peers.getSelf().role() == Role.READER) {
+            return;
+        }
+        if (peer.isClosed()) {
+            dialer.recordContact(peer.getContact().address());
             return;
         }
         if (!started && !peer.isOutbound()) {
@@ -75,6 +84,13 @@ final class ReachabilityCheck {
         }
     }
 
+    /** A NAT admits an address that this node has sent to, which would look like no NAT at all. */
+    private boolean isStranger(Contact contact) {
+        return peers.findPeer(contact.id()) == null
+                && !dialer.hasRecentlyContacted(contact.address())
+                && !contact.id().equals(peers.getSelf().id());
+    }
+
     private boolean hasOtherAddress(Peer peer) {
         return peer.getStatus() instanceof PeerStatus status
                 && !status.observedAddress().equals(verifiedAddress);
@@ -89,10 +105,7 @@ final class ReachabilityCheck {
 
     private void findTester(Consumer<Contact> callback) {
         router.lookUp(host.random().nextLong(), contacts -> {
-            List<Contact> unlinked = contacts.stream()
-                    .filter(contact -> peers.findPeer(contact.id()) == null
-                            && !contact.id().equals(peers.getSelf().id()))
-                    .toList();
+            List<Contact> unlinked = contacts.stream().filter(this::isStranger).toList();
             if (!unlinked.isEmpty()) {
                 callback.accept(unlinked.get(host.random().nextInt(unlinked.size())));
                 return;
@@ -114,10 +127,14 @@ final class ReachabilityCheck {
             return;
         }
         if (tested == Reachability.HOLE_PUNCH) {
-            host.transport().punchHole(tester.address());
+            dialer.punchHole(tester.address());
         }
         router.route(new Operation.DialBack(tester.id(), own), answer -> {
-            if (peers.findPeer(tester.id()) instanceof Peer peer && !peer.isOutbound()) {
+            if (tested == Reachability.DIRECT && dialer.hasRecentlyContacted(tester.address())) {
+                finishRound(backoff.nextDelay());
+            } else if (answer.equals(new Answer.Outcome(true))
+                    && peers.findPeer(tester.id()) instanceof Peer peer
+                    && !peer.isOutbound()) {
                 conclude(tested, own.address());
             } else if (!answer.equals(new Answer.Outcome(false))) {
                 finishRound(backoff.nextDelay());
@@ -129,17 +146,18 @@ final class ReachabilityCheck {
         });
     }
 
-    /** Loss or a lying tester can make a result worse, never better, so a downgrade needs two rounds that agree. */
+    /** Loss or a lying tester can make a result worse, never better, so two rounds must agree on a downgrade. */
     private void conclude(Reachability result, InetSocketAddress address) {
-        boolean confirmed =
-                result == Reachability.DIRECT || result == unconfirmedResult || result == peers.getReachability();
-        if (confirmed || !peers.isOnRing()) {
+        boolean confirmed = result == Reachability.DIRECT
+                || result == unconfirmedResult
+                || (verifiedAddress != null && result == peers.getReachability());
+        if (confirmed || verifiedAddress == null || !peers.isOnRing()) {
             setReachability(result);
         }
         unconfirmedResult = confirmed ? null : result;
         verifiedAddress = address;
-        boolean settled = confirmed && result != Reachability.NONE;
-        finishRound(settled ? Alarm.addJitter(RECHECK_INTERVAL, host.random()) : backoff.nextDelay());
+        Duration interval = result == Reachability.NONE ? UNREACHABLE_RECHECK_INTERVAL : RECHECK_INTERVAL;
+        finishRound(confirmed ? Alarm.addJitter(interval, host.random()) : backoff.nextDelay());
     }
 
     private void finishRound(Duration nextRoundDelay) {

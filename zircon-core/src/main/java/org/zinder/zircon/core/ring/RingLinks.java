@@ -2,7 +2,6 @@ package org.zinder.zircon.core.ring;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,20 +15,22 @@ import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Contact;
-import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
 
 /**
  * Keeps links to the nearest nodes of each color on each side. It asks every new neighbor, the node beyond every lost
  * one, and now and then a random one for their neighbors, and dials whichever are nearer than its own.
  */
 final class RingLinks {
-    private static final Duration STABILIZE_INTERVAL = Duration.ofSeconds(60);
-    private static final Duration REPAIR_DELAY = Duration.ofSeconds(2);
+    private static final Duration MIN_STABILIZE_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration MAX_STABILIZE_INTERVAL = Duration.ofMinutes(2);
+    private static final int MIN_QUERIED_RANK = 4;
+    private static final int MAX_QUERIED_RANK = 14;
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
     private final Host host;
@@ -39,10 +40,12 @@ final class RingLinks {
     private final Consumer<Contact> lossListener;
     private final long location;
     private final Alarm stabilizeAlarm;
+    private final Backoff stabilizeBackoff;
     private final Map<NodeId, Contact> dialedContacts = new LinkedHashMap<>(4);
     private List<Peer> neighbors = List.of();
     private int openQueryCount;
     private boolean joined;
+    private boolean clockwiseNext;
 
     RingLinks(Host host, PeerTable peers, Dialer dialer, Runnable changeListener, Consumer<Contact> lossListener) {
         this.host = host;
@@ -52,6 +55,7 @@ final class RingLinks {
         this.lossListener = lossListener;
         this.location = peers.getSelf().getLocation();
         this.stabilizeAlarm = new Alarm(host.scheduler(), this::stabilize);
+        this.stabilizeBackoff = new Backoff(MIN_STABILIZE_INTERVAL, MAX_STABILIZE_INTERVAL, host.random());
     }
 
     List<Peer> getNeighbors() {
@@ -78,7 +82,6 @@ final class RingLinks {
             selectNeighbors();
             lossListener.accept(peer.getContact());
             queryNodeBeyond(peer.getMember());
-            stabilizeAlarm.runWithin(Alarm.addJitter(REPAIR_DELAY, host.random()));
             changeListener.run();
         } else if (!neighbor
                 && peers.isOnRing()
@@ -88,7 +91,7 @@ final class RingLinks {
             joined = true;
             selectNeighbors();
             queryNeighbors(peer);
-            stabilizeAlarm.runWithin(Alarm.addJitter(STABILIZE_INTERVAL, host.random()));
+            stabilizeSoon();
             changeListener.run();
         }
     }
@@ -122,7 +125,7 @@ final class RingLinks {
         }
         if (joining) {
             selectNeighbors();
-            stabilizeAlarm.runWithin(Alarm.addJitter(REPAIR_DELAY, host.random()));
+            stabilizeSoon();
             changeListener.run();
         } else {
             notifyIfSettledChanged(wasSettled);
@@ -170,15 +173,23 @@ final class RingLinks {
         previous.stream().filter(peer -> !neighbors.contains(peer)).forEach(peer -> peer.release(Interest.ROUTING));
     }
 
-    /** The neighbor nearest to a missing node, on its far side if possible, knows the node that replaces it. */
+    /**
+     * The outer neighbors of a missing node's color and side know the node that replaces it. The outermost may be a
+     * distant stand-in, so the next is asked. Routine queries follow quickly, in case that one is missing too.
+     */
     private void queryNodeBeyond(Member missing) {
-        long offset = missing.getLocation() - location;
-        long beyond = missing.getLocation() + offset / 2;
-        neighbors.stream()
-                .filter(peer -> !peer.isSuspected())
-                .min(Comparator.comparingLong(
-                        peer -> Locations.getDistance(peer.getMember().getLocation(), beyond)))
+        List<Peer> outward = missing.getLocation() - location > 0 ? neighbors : neighbors.reversed();
+        outward.stream()
+                .filter(peer -> peer.getMember().color() == missing.color() && !peer.isSuspected())
+                .limit(RingView.NEIGHBORS_PER_COLOR_AND_SIDE - 1)
+                .reduce((_, outer) -> outer)
                 .ifPresent(this::queryNeighbors);
+        stabilizeSoon();
+    }
+
+    private void stabilizeSoon() {
+        stabilizeBackoff.reset();
+        stabilizeAlarm.runWithin(stabilizeBackoff.nextDelay());
     }
 
     private void queryNeighbors(Peer peer) {
@@ -193,14 +204,17 @@ final class RingLinks {
     /** A routine query does not count as open, since nothing suggests that the ring has changed. */
     private void stabilize() {
         if (!neighbors.isEmpty()) {
-            Peer peer = neighbors.get(host.random().nextInt(neighbors.size()));
+            // A neighbor halfway out on one side sees past the ring links of all colors there.
+            int rank = Math.min(neighbors.size() - 1, host.random().nextInt(MIN_QUERIED_RANK, MAX_QUERIED_RANK));
+            clockwiseNext = !clockwiseNext;
+            Peer peer = (clockwiseNext ? neighbors : neighbors.reversed()).get(rank);
             peer.request(
                     new Query.ListNeighbors(),
                     TrafficClass.CONTROL,
                     QUERY_TIMEOUT,
                     answer -> offerContacts(Router.getContacts(answer)));
         }
-        stabilizeAlarm.runWithin(Alarm.addJitter(STABILIZE_INTERVAL, host.random()));
+        stabilizeAlarm.runWithin(stabilizeBackoff.nextDelay());
     }
 
     private void notifyIfSettledChanged(boolean wasSettled) {

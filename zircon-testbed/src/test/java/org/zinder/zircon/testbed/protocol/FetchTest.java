@@ -1,0 +1,91 @@
+package org.zinder.zircon.testbed.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.protocol.Networks.getStatus;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+class FetchTest {
+    @Test
+    void smallestNetworkFindsSavedChunkAndDeniesAbsentKey() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 16)) {
+            ChunkKey key = Networks.saveChunks(network, network.getNodes().getFirst(), 1)
+                    .getFirst();
+            assertThat(network.getNodes())
+                    .filteredOn(node -> node.getChunkStore().hasChunk(key))
+                    .hasSizeGreaterThanOrEqualTo(12);
+            for (SimulatedNode reader : network.getNodes()) {
+                assertThat(network.fetch(reader, key)).isEqualTo(new FetchResult.Found(new SimulatedChunk(key)));
+                assertThat(network.fetch(
+                                reader,
+                                SimulatedChunk.createRandom(network.getRandom()).getKey()))
+                        .isEqualTo(FetchResult.NOT_FOUND);
+            }
+        }
+    }
+
+    @Test
+    void isolatedNodeAnswersRetryLaterForChunkInItsOwnStore() {
+        try (SimulatedNetwork network = Networks.startNetwork(2, NetworkProfile.REFERENCE, 16)) {
+            ChunkKey key = Networks.saveChunks(network, network.getNodes().getFirst(), 1)
+                    .getFirst();
+            SimulatedNode holder = network.getNodes().stream()
+                    .filter(node -> node.getChunkStore().hasChunk(key))
+                    .findFirst()
+                    .orElseThrow();
+            network.partition(List.of(holder), PartitionDirection.BOTH);
+            long startedAtNanos = network.getNanoTime();
+            assertThat(network.fetch(holder, key)).isEqualTo(FetchResult.RETRY_LATER);
+            assertThat(Duration.ofNanos(network.getNanoTime() - startedAtNanos)).isLessThan(Duration.ofSeconds(5));
+            assertThat(network.insert(holder, SimulatedChunk.createRandom(network.getRandom())))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void downloadInProgressSurvivesTheCrashOfAFifth() {
+        try (SimulatedNetwork network = Networks.startNetwork(3, NetworkProfile.REFERENCE, 100)) {
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().get(5), 1000);
+            List<FetchResult> results = Networks.startDownload(
+                    network.getNodes().get(51).getProtocolNode().openSession(), keys);
+            network.runUntil(() -> results.size() >= 100, Networks.JOIN_TIMEOUT);
+            Networks.selectFifth(network).forEach(SimulatedNode::crash);
+            network.runUntil(() -> results.size() == keys.size(), Networks.JOIN_TIMEOUT);
+            assertThat(results).hasSameSizeAs(keys).allMatch(FetchResult.Found.class::isInstance);
+        }
+    }
+
+    @Test
+    void newAndResumedReadersFetchWithinTenSimulatedSecondsAndRelayNothing() {
+        try (SimulatedNetwork network = Networks.startNetwork(4, NetworkProfile.MIXED, 100)) {
+            ChunkKey key = Networks.saveChunks(network, network.getNodes().getFirst(), 1)
+                    .getFirst();
+            SimulatedNode reader = network.addNode(Role.READER);
+            assertFoundWithinTenSeconds(network, reader, key);
+            reader.pause();
+            network.runFor(Duration.ofHours(1));
+            reader.resume();
+            assertFoundWithinTenSeconds(network, reader, key);
+            assertThat(getStatus(reader).counters()).containsEntry("routed_requests", 0L);
+            assertThat(reader.getChunkStore().getChunkCount()).isZero();
+        }
+    }
+
+    private static void assertFoundWithinTenSeconds(SimulatedNetwork network, SimulatedNode reader, ChunkKey key) {
+        List<FetchResult> results =
+                Networks.startDownload(reader.getProtocolNode().openSession(), List.of(key));
+        network.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(10));
+        assertThat(results).singleElement().isInstanceOf(FetchResult.Found.class);
+    }
+}

@@ -1,0 +1,78 @@
+package org.zinder.zircon.testbed.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+class TunnelTest {
+    private record Hop(SimulatedNode guard, int tunnelId) {}
+
+    @Test
+    void consecutiveFilesUseAllGuardsAndShareNoTunnel() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 100)) {
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().getFirst(), 200);
+            SimulatedNode reader = network.addNode(Role.READER);
+            network.runFor(Duration.ofSeconds(30));
+            Set<Hop> firstHops = traceDownload(network, reader, keys);
+            network.runFor(Duration.ofSeconds(5));
+            assertThat(traceDownload(network, reader, keys)).doesNotContainAnyElementsOf(firstHops);
+            Set<SimulatedNode> guards = getGuards(firstHops);
+            assertThat(guards)
+                    .hasSize(4)
+                    .allMatch(guard -> guard.getMember().color()
+                            == Networks.getStatus(reader).color());
+        }
+    }
+
+    @Test
+    void guardsSurviveARestart() {
+        try (SimulatedNetwork network = Networks.startNetwork(2, NetworkProfile.REFERENCE, 100)) {
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().getFirst(), 200);
+            SimulatedNode reader = network.addNode(Role.READER);
+            network.runFor(Duration.ofSeconds(30));
+            Set<SimulatedNode> guards = getGuards(traceDownload(network, reader, keys));
+            reader.restart();
+            network.runFor(Duration.ofSeconds(30));
+            assertThat(getGuards(traceDownload(network, reader, keys))).isEqualTo(guards);
+        }
+    }
+
+    private static Set<SimulatedNode> getGuards(Set<Hop> hops) {
+        return hops.stream().map(Hop::guard).collect(Collectors.toSet());
+    }
+
+    /** Returns the first hops of the tunnels that carried the download's requests. */
+    private static Set<Hop> traceDownload(SimulatedNetwork network, SimulatedNode reader, List<ChunkKey> keys) {
+        Set<Hop> hops = new HashSet<>();
+        network.setObserver((sender, receiver, message) -> {
+            if (sender.equals(reader)
+                    && message instanceof Message.TunnelFrame frame
+                    && SimulatedCryptography.revealPlaintext(frame.sealed()) instanceof TunnelMessage.Submit) {
+                hops.add(new Hop(receiver, frame.tunnelId()));
+            }
+        });
+        ChunkSession session = reader.getProtocolNode().openSession();
+        List<FetchResult> results = Networks.startDownload(session, keys);
+        assertThat(network.runUntil(() -> results.size() == keys.size(), Networks.JOIN_TIMEOUT))
+                .isTrue();
+        session.close();
+        return hops;
+    }
+}
