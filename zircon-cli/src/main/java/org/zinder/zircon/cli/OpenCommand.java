@@ -90,8 +90,11 @@ final class OpenCommand extends ReadCommand {
             PositionalParamSpec link = command.positionalParameters().getFirst();
             return command.remove(link)
                     .remove(command.findOption("--no-progress"))
-                    .addPositional(
-                            link.toBuilder().arity("0..*").required(false).build());
+                    .addPositional(link.toBuilder()
+                            .paramLabel("[LINK]")
+                            .arity("0..*")
+                            .required(false)
+                            .build());
         }
     }
 }

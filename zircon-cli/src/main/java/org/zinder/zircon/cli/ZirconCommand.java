@@ -48,7 +48,8 @@ public final class ZirconCommand {
             subcommands.keySet().removeIf(name -> !name.equals(arguments[0]));
         }
         CommandLine root = new CommandLine(new ZirconCommand());
-        subcommands.forEach(root::addSubcommand);
+        // Picocli applies a model transformer only to a command line that the caller constructs.
+        subcommands.forEach((name, type) -> root.addSubcommand(name, new CommandLine(type)));
         ErrorHandler errorHandler = new ErrorHandler();
         return root.setParameterExceptionHandler(errorHandler)
                 .setExecutionExceptionHandler(errorHandler)

@@ -18,7 +18,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.runtime.NodeJvm;
+import org.zinder.zircon.node.runtime.ZirconNode;
 
 /** {@code network}, {@code node} and {@code status} as a user runs them. */
 @Timeout(300)
@@ -77,6 +79,18 @@ class NodeCommandsTest {
         runCommand("network", "invite", authority, "--role", "admin").assertFailure(2, "--role");
         runNode("--invite", invite, "--storage", "much").assertFailure(2, "--storage");
         runNode("--invite", invite, "--api", "0.0.0.0:0").assertFailure(2, "loopback");
+    }
+
+    @Test
+    void openPrintsASignInAddressWithoutTheTokenAndRejectsBadInput() throws IOException {
+        try (ZirconNode node = ZirconNode.start(NodeConfig.createEphemeral(dataDirectory, invite))) {
+            assertThat(runCommand("open", "--no-browser", "--data-dir", dataDirectory)
+                            .stdout())
+                    .startsWith(node.getApiEndpoint().url() + "/#code=")
+                    .doesNotContain(node.getApiEndpoint().token());
+            runCommand("open", "--player", "--data-dir", dataDirectory).assertFailure(2, "needs a LINK");
+            runCommand("open", "zircon://abc", "--data-dir", dataDirectory).assertFailure(2, "damaged");
+        }
     }
 
     @Test
