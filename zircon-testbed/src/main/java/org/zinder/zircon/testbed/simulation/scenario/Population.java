@@ -65,6 +65,14 @@ final class Population {
     }
 
     void startInitialNodes() {
+        // Thousands of nodes join each second, which would swamp the seeds, so each enters through earlier nodes.
+        List<SimulatedNode> publicNodes = new ArrayList<>();
+        for (SimulatedNode node : initialNodes) {
+            assignSeeds(node, publicNodes.subList(0, publicNodes.size() / 2));
+            if (node.getConditions().natKind() == NatKind.NONE) {
+                publicNodes.add(node);
+            }
+        }
         network.startGradually(initialNodes);
         onlineCount = initialNodes.size();
     }
@@ -121,7 +129,18 @@ final class Population {
         return node.getConditions().natKind() != NatKind.SYMMETRIC;
     }
 
+    private void assignSeeds(SimulatedNode node, List<SimulatedNode> candidates) {
+        if (candidates.size() >= SimulatedNetwork.SEED_COUNT) {
+            node.setSeeds(random.ints(0, candidates.size())
+                    .distinct()
+                    .limit(SimulatedNetwork.SEED_COUNT)
+                    .mapToObj(candidates::get)
+                    .toList());
+        }
+    }
+
     private void startSession(SimulatedNode node) {
+        assignSeeds(node, initialNodes.subList(0, seedCount));
         node.start();
         onlineCount++;
         addTransition(node, options.churn().drawSessionSeconds(random), false);
@@ -151,20 +170,10 @@ final class Population {
     }
 
     private SimulatedNode createNode() {
-        List<SimulatedNode> nodes = network.getNodes();
-        int index = nodes.size();
+        int index = network.getNodes().size();
         NodeConditions conditions = options.profile().getNodeConditions(options.seed(), index);
         SimulatedNode node =
                 network.createNode(Role.PUBLISHER, index < seedCount ? conditions.withoutNat() : conditions);
-        // An invite lists a few seeds that existed when it was minted.
-        int candidateCount = Math.min(seedCount, index / 2);
-        if (candidateCount > SimulatedNetwork.SEED_COUNT) {
-            node.setSeeds(random.ints(0, candidateCount)
-                    .distinct()
-                    .limit(SimulatedNetwork.SEED_COUNT)
-                    .mapToObj(nodes::get)
-                    .toList());
-        }
         node.getChunkStore().setCapacityBytes(random.nextLong(MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES));
         stores.add(new ArchiveChunkStore(node.getChunkStore()));
         node.setChunkStoreView(stores.getLast());
