@@ -52,9 +52,8 @@ record FetchTrace(Origin origin, int hopCount) {
         if (!(message instanceof Message.Request request)) {
             return sender.shard.currentTrace;
         }
-        if (request.query() instanceof Query.OpenTunnel open
-                && SimulatedCryptography.revealReader(open.handshakeOffer()) == sender.node) {
-            sender.node.addAddressHandler(receiver);
+        if (request.query() instanceof Query.OpenTunnel open) {
+            SimulatedCryptography.noteOfferSent(open.handshakeOffer(), sender.node, receiver);
         }
         ChunkKey key = findFetchedKey(request.query());
         if (key == null) {

@@ -1,5 +1,7 @@
 package org.zinder.zircon.testbed.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.message.TunnelMessage;
@@ -36,15 +38,22 @@ public final class SimulatedCryptography implements Cryptography {
     /** The node that started the tunnel of a handshake offer or of a frame, for observers. */
     public static @Nullable SimulatedNode revealReader(Opaque offerOrFrame) {
         return switch (offerOrFrame) {
-            case Offer offer -> offer.reader();
-            case Frame frame -> frame.channel.offer.reader();
+            case Offer offer -> offer.reader;
+            case Frame frame -> frame.channel.offer.reader;
             default -> null;
         };
     }
 
+    /** The nodes that get an offer from its reader handle the reader's address, if the handshake finishes. */
+    static void noteOfferSent(Opaque offer, SimulatedNode sender, SimulatedNode receiver) {
+        if (offer instanceof Offer sent && sent.reader == sender) {
+            sent.firstNodes.add(receiver);
+        }
+    }
+
     @Override
     public Handshake startHandshake() {
-        Offer offer = new Offer(process.node, process.networkRandom.nextLong());
+        Offer offer = new Offer(process.node, process.networkRandom.nextInt());
         return new Handshake() {
             private boolean finished;
 
@@ -62,6 +71,7 @@ public final class SimulatedCryptography implements Cryptography {
                     return null;
                 }
                 finished = true;
+                offer.firstNodes.forEach(process.node::addAddressHandler);
                 return new Established(channel.exit, new ChannelEnd(channel, true));
             }
         };
@@ -104,7 +114,27 @@ public final class SimulatedCryptography implements Cryptography {
         }
     }
 
-    private record Offer(SimulatedNode reader, long nonce) implements Token {
+    private static final class Offer implements Token {
+        final SimulatedNode reader;
+        final List<SimulatedNode> firstNodes = new ArrayList<>(1);
+        private final int hash;
+
+        Offer(SimulatedNode reader, int hash) {
+            this.reader = reader;
+            this.hash = hash;
+        }
+
+        /** A seeded hash keeps the iteration order of hash maps independent of the JVM. */
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return this == other;
+        }
+
         @Override
         public int getSizeBytes() {
             return NodeCryptography.OFFER_SIZE_BYTES;

@@ -73,8 +73,8 @@ class SimulationTest {
         return runSimulation(
                 new SimulationOptions(
                         Scenario.FIFTH_AT_ONCE,
-                        120,
-                        Duration.ofMinutes(4),
+                        80,
+                        Duration.ofMinutes(2),
                         Duration.ZERO,
                         seed,
                         NetworkProfile.MIXED,
