@@ -74,7 +74,7 @@ final class DatagramPacer {
         int wireBytes = TrafficMeter.getWireBytes(packet.content(), packet.recipient());
         if (isLocalLink && !limitsLocalLinks) {
             writeToSocket(packet, promise, wireBytes);
-        } else if (isClosed || (queue.isEmpty() && isWithinOverdraft())) {
+        } else if (isClosed || canBurst()) {
             bucket.consume(wireBytes);
             writeToSocket(packet, promise, wireBytes);
         } else if (queuedBytes < queueLimitBytes) {
@@ -90,6 +90,15 @@ final class DatagramPacer {
 
     void flush() {
         socket.flush();
+    }
+
+    /** Whether a burst would leave at once, and would not add to the debt of an earlier one. */
+    boolean canBurst() {
+        return queue.isEmpty() && isWithinOverdraft();
+    }
+
+    boolean isBursting() {
+        return isBursting;
     }
 
     /** Runs {@code writer} and lets its datagrams leave back to back. They are charged as usual. */

@@ -2,13 +2,10 @@ package org.zinder.zircon.node.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.quic.QuicChannel;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +18,11 @@ import org.zinder.zircon.core.host.Link;
  * to no link and fails {@link Admission} is dropped without a reply.
  */
 final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
-    static final String ACCEPTOR_CODEC_NAME = "acceptorCodec";
-    static final String DIALER_CODEC_NAME = "dialerCodec";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DatagramRouter.class);
 
     private final LinkContext linkContext;
+    private final CodecPair codecs;
     private final Admission admission;
     private final TrafficMeter meter;
     private @Nullable Consumer<Link> acceptor;
@@ -34,11 +30,12 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     /** Set while the acceptor's codec reads the first datagram of this link. */
     private @Nullable QuicLink admittedLink;
 
-    DatagramRouter(LinkContext linkContext, Admission admission, TrafficMeter meter) {
+    DatagramRouter(LinkContext linkContext, CodecPair codecs, Admission admission, TrafficMeter meter) {
         super(DatagramPacket.class);
         this.linkContext = linkContext;
         this.admission = admission;
         this.meter = meter;
+        this.codecs = codecs;
     }
 
     void setAcceptor(Consumer<Link> newAcceptor) {
@@ -51,31 +48,25 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) throws Exception {
+    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
         ByteBuf datagram = packet.content();
         meter.recordReceived(TrafficMeter.getWireBytes(datagram, packet.sender()));
         long id = ConnectionIds.readDestinationId(datagram);
         QuicLink link = linkContext.links().find(id);
         if (link == null) {
-            admit(context, id, packet);
+            admit(id, packet);
         } else if (!link.recordDatagram()) {
             return;
         } else if (ParityGroup.isParity(datagram)) {
             restoreMissing(context, link, packet);
         } else {
-            deliver(context, link, packet);
+            deliver(link, packet);
         }
     }
 
-    /** Netty's codecs do not forward this event, so each needs its own call. */
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-        for (String name : List.of(ACCEPTOR_CODEC_NAME, DIALER_CODEC_NAME)) {
-            ChannelHandlerContext codec = context.pipeline().context(name);
-            if (codec != null) {
-                ((ChannelInboundHandler) codec.handler()).channelReadComplete(codec);
-            }
-        }
+    public void channelReadComplete(ChannelHandlerContext context) {
+        codecs.onReadComplete();
     }
 
     /** A socket error concerns one datagram, such as one to an unreachable network, and QUIC treats that as a loss. */
@@ -86,7 +77,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         }
     }
 
-    private void admit(ChannelHandlerContext context, long id, DatagramPacket packet) throws Exception {
+    private void admit(long id, DatagramPacket packet) {
         Consumer<Link> currentAcceptor = acceptor;
         if (currentAcceptor == null
                 || !admission.isValidInitial(packet.content(), id)
@@ -101,41 +92,30 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         };
         admittedLink = new QuicLink(linkContext, id, packet.sender(), callback);
         try {
-            deliver(context, admittedLink, packet);
+            deliver(admittedLink, packet);
         } finally {
             admittedLink = null;
         }
     }
 
-    private static void restoreMissing(ChannelHandlerContext context, QuicLink link, DatagramPacket parity)
-            throws Exception {
+    private void restoreMissing(ChannelHandlerContext context, QuicLink link, DatagramPacket parity) {
         ByteBuf restored = link.getReceivedGroup().restoreMissing(context.alloc(), parity.content());
         if (restored == null) {
             return;
         }
         // This check keeps a forged parity datagram from bypassing admission.
         if (ConnectionIds.readDestinationId(restored) == link.getId()) {
-            passToCodec(context, link, restored, parity.sender());
+            codecs.read(link, restored, parity.sender());
         } else {
             restored.release();
         }
     }
 
-    private static void deliver(ChannelHandlerContext context, QuicLink link, DatagramPacket packet) throws Exception {
+    private void deliver(QuicLink link, DatagramPacket packet) {
         // The codec decrypts in place, so the datagram joins its group first.
         if (!link.isLocal() && ParityGroup.isMember(packet.content())) {
             link.getReceivedGroup().add(packet.content());
         }
-        passToCodec(context, link, packet.content().retain(), packet.sender());
-    }
-
-    /** QUIC identifies a path by both addresses, so the recipient is always the bound address, even a wildcard. */
-    private static void passToCodec(
-            ChannelHandlerContext context, QuicLink link, ByteBuf datagram, InetSocketAddress sender) throws Exception {
-        ChannelHandlerContext codec =
-                context.pipeline().context(link.isInbound() ? ACCEPTOR_CODEC_NAME : DIALER_CODEC_NAME);
-        InetSocketAddress localAddress = (InetSocketAddress) context.channel().localAddress();
-        ((ChannelInboundHandler) codec.handler())
-                .channelRead(codec, new DatagramPacket(datagram, localAddress, sender));
+        codecs.read(link, packet.content().retain(), packet.sender());
     }
 }

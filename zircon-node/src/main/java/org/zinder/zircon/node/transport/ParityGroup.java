@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -89,12 +90,14 @@ final class ParityGroup {
 
     private void accumulate(ByteBuf source, int start, int length) {
         byte[] target = getContents();
+        // A ByteBuf checks its reference count on each access, which would dominate this loop.
+        ByteBuffer bytes = source.nioBuffer(start, length).order(ByteOrder.LITTLE_ENDIAN);
         int offset = 0;
         for (; offset + Long.BYTES <= length; offset += Long.BYTES) {
-            LONG_VIEW.set(target, offset, (long) LONG_VIEW.get(target, offset) ^ source.getLongLE(start + offset));
+            LONG_VIEW.set(target, offset, (long) LONG_VIEW.get(target, offset) ^ bytes.getLong(offset));
         }
         for (; offset < length; offset++) {
-            target[offset] ^= source.getByte(start + offset);
+            target[offset] ^= bytes.get(offset);
         }
     }
 

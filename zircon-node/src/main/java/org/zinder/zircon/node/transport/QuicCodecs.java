@@ -25,7 +25,7 @@ final class QuicCodecs {
     private static final int INITIAL_WINDOW_PACKETS = Integer.getInteger("x.iw", 200);
     private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
-    private static final int MAX_ACK_DELAY_MILLIS = 5;
+
     private static final int DATAGRAM_QUEUE_LENGTH = 64;
 
     /** A fallback only: {@link LivenessMonitor} closes a silent link sooner. */
@@ -77,7 +77,7 @@ final class QuicCodecs {
                 .maxSendUdpPayloadSize(MAX_PAYLOAD_BYTES)
                 .maxRecvUdpPayloadSize(MAX_PAYLOAD_BYTES)
                 .maxIdleTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .maxAckDelay(MAX_ACK_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                .maxAckDelay(CodecPair.MAX_ACK_DELAY_MILLIS, TimeUnit.MILLISECONDS)
                 .initialMaxData(CONNECTION_WINDOW_BYTES)
                 .initialMaxStreamDataUnidirectional(STREAM_WINDOW_BYTES)
                 .initialMaxStreamsUnidirectional(StreamPool.MAX_STREAMS)

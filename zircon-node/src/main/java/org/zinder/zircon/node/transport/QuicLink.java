@@ -132,6 +132,7 @@ final class QuicLink implements Link {
         if (state == State.CLOSED) {
             return;
         }
+
         LOGGER.debug("Closing a link in state {}: {}", state, reason);
         Runnable notification = isOpen() ? this::notifyClosed : () -> handshakeCallback.accept(null);
         addPartialBytes(-partialBytes);
@@ -236,6 +237,7 @@ final class QuicLink implements Link {
                 return;
             }
             if (path.active()) {
+
                 roundTripNanos = path.rtt();
                 remoteAddress = pathIndex == 0 ? remoteAddress : path.peerAddress();
                 isLocal |= roundTripNanos < MAX_LOCAL_ROUND_TRIP_NANOS;
@@ -272,6 +274,10 @@ final class QuicLink implements Link {
         remoteAddress = resolvedAddress;
     }
 
+    long getNodeBacklogBytes() {
+        return context.scheduler().getBacklogBytes();
+    }
+
     long getId() {
         return id;
     }
@@ -294,6 +300,10 @@ final class QuicLink implements Link {
 
     boolean isInbound() {
         return !ConnectionIds.isDialer(id);
+    }
+
+    boolean isAwaitingCertificate() {
+        return state == State.HANDSHAKING && remoteMember == null;
     }
 
     boolean isOpen() {

@@ -64,21 +64,21 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 meter,
                 limit.orElse(UplinkEstimator.DEFAULT_BYTES_PER_SECOND),
                 limit.isPresent());
-        RedundancyEncoder redundancy = new RedundancyEncoder(links, pacer);
+        CodecPair codecs = new CodecPair(socket);
+        RedundancyEncoder redundancy = new RedundancyEncoder(links, pacer, codecs);
         MemberTrustManager trustManager = new MemberTrustManager(credentials);
+
         this.linkContext = new LinkContext(
                 eventLoop,
                 links,
-                new UplinkScheduler(eventLoop, pacer, redundancy),
+                new UplinkScheduler(eventLoop, pacer, redundancy, codecs),
                 trustManager,
                 new UplinkEstimator(pacer, limit));
-        this.router = new DatagramRouter(linkContext, admission, meter);
-        // The dialer's codec comes last, because the first codec that an outbound connect reaches handles it.
-        pipeline.addLast(redundancy, router)
-                .addLast(
-                        DatagramRouter.ACCEPTOR_CODEC_NAME,
-                        QuicCodecs.createAcceptorCodec(credentials, trustManager, router::onChannelAccepted))
-                .addLast(DatagramRouter.DIALER_CODEC_NAME, QuicCodecs.createDialerCodec(credentials, trustManager));
+        this.router = new DatagramRouter(linkContext, codecs, admission, meter);
+        pipeline.addLast(redundancy, router);
+        codecs.install(
+                QuicCodecs.createAcceptorCodec(credentials, trustManager, router::onChannelAccepted),
+                QuicCodecs.createDialerCodec(credentials, trustManager));
     }
 
     /**

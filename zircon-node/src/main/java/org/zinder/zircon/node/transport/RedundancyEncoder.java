@@ -14,13 +14,21 @@ import java.util.List;
  * copy of a small datagram that carries a message or a handshake step. See journal/transport.md for the gains.
  */
 final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
-    private static final int MAX_GROUP_SIZE = Integer.getInteger("x.group", 28);
+    /** Half a chunk. Used while the uplink has room, which includes the last chunks of a file. */
+    private static final int SHORT_GROUP_SIZE = Integer.getInteger("x.short", 13);
+
+    /** A whole chunk. Used under a backlog, when each parity datagram delays data. */
+    private static final int LONG_GROUP_SIZE = 30;
+
+    private static final int MAX_SHORT_GROUP_BACKLOG_BYTES = 80_000;
 
     private final LinkTable links;
     private final DatagramPacer pacer;
+    private final CodecPair codecs;
     private final List<QuicLink> linksToFlush = new ArrayList<>();
 
-    RedundancyEncoder(LinkTable links, DatagramPacer pacer) {
+    RedundancyEncoder(LinkTable links, DatagramPacer pacer, CodecPair codecs) {
+        this.codecs = codecs;
         this.links = links;
         this.pacer = pacer;
     }
@@ -36,7 +44,7 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
             return;
         }
         QuicLink link = links.find(ConnectionIds.getPeerId(ConnectionIds.readDestinationId(datagram)));
-        if (link == null || link.isLocal() || MAX_GROUP_SIZE == 0) {
+        if (link == null || link.isLocal() || (SHORT_GROUP_SIZE == 0 && link.isOpen())) {
             pacer.write(packet, promise, link != null && link.isLocal());
             return;
         }
@@ -45,11 +53,13 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
         }
         if (ParityGroup.isMember(datagram)) {
             link.getSentGroup().add(datagram);
-        } else if (link.isDuplicationRequested()) {
+        } else if (link.isDuplicationRequested() && SHORT_GROUP_SIZE > 0) {
             pacer.write(packet.retainedDuplicate());
         }
         pacer.write(packet, promise, false);
-        if (link.getSentGroup().getMemberCount() >= MAX_GROUP_SIZE) {
+        int groupSize = link.getNodeBacklogBytes() > MAX_SHORT_GROUP_BACKLOG_BYTES ? LONG_GROUP_SIZE : SHORT_GROUP_SIZE;
+        // A parity datagram inside a packet train would distort its spacing.
+        if (link.getSentGroup().getMemberCount() >= groupSize && !pacer.isBursting()) {
             writeParity(link);
         }
     }
@@ -57,8 +67,13 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
     @Override
     public void flush(ChannelHandlerContext context) {
         for (QuicLink link : linksToFlush) {
-            link.clearDuplicationRequest();
-            finishGroup(link);
+            if (link.isAwaitingCertificate()) {
+                // Later, so that one parity datagram covers the flight that Netty sends in several steps.
+                context.executor().execute(() -> finishHandshakeFlight(link));
+            } else {
+                link.clearDuplicationRequest();
+                finishGroup(link);
+            }
         }
         linksToFlush.clear();
         pacer.flush();
@@ -71,9 +86,21 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
         }
     }
 
+    private void finishHandshakeFlight(QuicLink link) {
+        if (link.isAwaitingCertificate()) {
+            codecs.pollHandshake(link);
+        }
+        finishGroup(link);
+        pacer.flush();
+    }
+
     private void writeParity(QuicLink link) {
         long destinationId = ConnectionIds.getPeerId(link.getId());
         ByteBuf parity = link.getSentGroup().createParity(ByteBufAllocator.DEFAULT, destinationId);
+        if (SHORT_GROUP_SIZE == 0) {
+            parity.release();
+            return;
+        }
         pacer.write(new DatagramPacket(parity, link.getRemoteAddress()));
     }
 }

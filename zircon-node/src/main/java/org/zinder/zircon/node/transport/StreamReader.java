@@ -20,6 +20,8 @@ final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements
         protected void initChannel(QuicStreamChannel stream) {
             stream.pipeline()
                     .addLast(new StreamReader(stream.parent().attr(LINK).get()));
+            // After a new stream, Netty reads no stream of the connection until it is asked to.
+            stream.parent().read();
         }
     };
 

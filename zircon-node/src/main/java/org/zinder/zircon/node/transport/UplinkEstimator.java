@@ -1,18 +1,15 @@
 package org.zinder.zircon.node.transport;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the uplink with packet trains to random peers. A peer's slow downlink or a false report affects one sample,
- * and the estimate is a quantile of several. Trains are sent only on a timer, so they reveal nothing about reading.
+ * Measures the uplink with packet trains to random peers, and paces at the lower of the result and the configured
+ * limit. Trains are sent on a timer, whether or not the node reads.
  */
 final class UplinkEstimator {
     static final int DEFAULT_BYTES_PER_SECOND = 2_500_000;
@@ -22,40 +19,36 @@ final class UplinkEstimator {
 
     private static final int MIN_BYTES_PER_SECOND = 32_000;
     private static final int MAX_BYTES_PER_SECOND = 125_000_000;
-    private static final int MIN_SAMPLE_COUNT = 3;
-    private static final int MAX_SAMPLE_COUNT = 9;
 
-    /** Above the median, because the peers' downlinks and competing traffic can only lower a sample. */
-    private static final double QUANTILE = 0.65;
+    /** Under a lower limit, a train would take more than the limit's tolerance of 5% over 10 s. */
+    private static final int MIN_LIMIT_FOR_TRAINS_BYTES_PER_SECOND = 150_000;
 
-    private static final int STARTUP_TRAIN_COUNT = 12;
-    private static final long STARTUP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
-    private static final long STEADY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(120);
-    private static final double TRAIN_SECONDS = 0.02;
+    /** The interval grows by this factor with each train, from the first to the last value. */
+    private static final double INTERVAL_GROWTH = 1.15;
+
+    private static final long FIRST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long LAST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(120);
 
     /** Fits the 100 ms queue of a 1.5 Mbit/s uplink. */
-    private static final int MIN_TRAIN_LENGTH = 10;
+    private static final int SHORT_TRAIN_LENGTH = 10;
 
-    private static final int MAX_TRAIN_LENGTH = 26;
+    private static final int LONG_TRAIN_LENGTH = 40;
+    private static final int MIN_LONG_TRAIN_BYTES_PER_SECOND = 800_000;
 
     private final DatagramPacer pacer;
-    private final boolean isEnabled;
-    private final ArrayDeque<Integer> samples = new ArrayDeque<>();
+    private final long limitBytesPerSecond;
+    private final CapacitySamples samples = new CapacitySamples();
     private volatile int bytesPerSecond;
     private @Nullable QuicLink probedLink;
-    private int trainCount;
-    private long nextTrainNanos = System.nanoTime();
+    private int trainId;
+    private int trainLength = SHORT_TRAIN_LENGTH;
+    private long intervalNanos = FIRST_INTERVAL_NANOS;
+    private long trainNanos = System.nanoTime();
 
-    /** A configured limit replaces the measurement. */
-    UplinkEstimator(DatagramPacer pacer, OptionalLong limitBytesPerSecond) {
+    UplinkEstimator(DatagramPacer pacer, OptionalLong limit) {
         this.pacer = pacer;
-        this.isEnabled = limitBytesPerSecond.isEmpty();
-        this.bytesPerSecond = Math.clamp(limitBytesPerSecond.orElse(DEFAULT_BYTES_PER_SECOND), 0, Integer.MAX_VALUE);
-    }
-
-    static int estimateCapacity(Collection<Integer> sampleRates) {
-        int[] sorted = sampleRates.stream().mapToInt(Integer::intValue).sorted().toArray();
-        return Math.clamp(sorted[(int) (sorted.length * QUANTILE)], MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+        this.limitBytesPerSecond = limit.orElse(Long.MAX_VALUE);
+        this.bytesPerSecond = Math.clamp(limit.orElse(DEFAULT_BYTES_PER_SECOND), 0, Integer.MAX_VALUE);
     }
 
     int getBytesPerSecond() {
@@ -63,16 +56,18 @@ final class UplinkEstimator {
     }
 
     void sendTrainIfDue(LinkTable links, long nowNanos) {
-        if (!isEnabled || nowNanos - nextTrainNanos < 0) {
+        if (limitBytesPerSecond < MIN_LIMIT_FOR_TRAINS_BYTES_PER_SECOND || nowNanos - trainNanos < intervalNanos) {
             return;
         }
+        // On a busy link the congestion window would spread the train out.
         List<QuicLink> candidates = links.getLinks().stream()
                 .filter(link -> link.isOpen() && !link.isLocal() && link.getQueuedBytes() == 0)
                 .toList();
-        if (!candidates.isEmpty()) {
-            trainCount++;
-            nextTrainNanos =
-                    nowNanos + (trainCount < STARTUP_TRAIN_COUNT ? STARTUP_INTERVAL_NANOS : STEADY_INTERVAL_NANOS);
+        if (!candidates.isEmpty() && pacer.canBurst()) {
+            trainNanos = nowNanos;
+            intervalNanos = samples.isConfirmed()
+                    ? LAST_INTERVAL_NANOS
+                    : Math.min(LAST_INTERVAL_NANOS, (long) (intervalNanos * INTERVAL_GROWTH));
             sendTrain(candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())));
         }
     }
@@ -83,25 +78,24 @@ final class UplinkEstimator {
             return;
         }
         probedLink = null;
+        trainLength = sampleBytesPerSecond < MIN_LONG_TRAIN_BYTES_PER_SECOND ? SHORT_TRAIN_LENGTH : LONG_TRAIN_LENGTH;
         samples.add(sampleBytesPerSecond);
-        if (samples.size() > MAX_SAMPLE_COUNT) {
-            samples.remove();
-        }
-        if (samples.size() >= MIN_SAMPLE_COUNT) {
-            bytesPerSecond = (int) (estimateCapacity(samples) * USABLE_SHARE);
+        samples.estimateBytesPerSecond().ifPresent(capacity -> {
+            int usable = Math.clamp((long) (capacity * USABLE_SHARE), MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+            bytesPerSecond = (int) Math.min(usable, limitBytesPerSecond);
             pacer.setRate(bytesPerSecond);
-        }
+        });
     }
 
     private void sendTrain(QuicLink link) {
         probedLink = link;
-        long lengthAtLastRate = (long)
-                (Objects.requireNonNullElse(samples.peekLast(), 0) * TRAIN_SECONDS / DatagramFrame.Probe.WIRE_BYTES);
-        int length = Math.clamp(lengthAtLastRate, MIN_TRAIN_LENGTH, MAX_TRAIN_LENGTH);
+        trainId = (trainId + 1) & 0xff;
         List<DatagramFrame> probes = new ArrayList<>();
-        for (int remainingCount = length - 1; remainingCount >= 0; remainingCount--) {
-            probes.add(new DatagramFrame.Probe(trainCount & 0xff, remainingCount));
+        for (int remainingCount = trainLength - 1; remainingCount >= 0; remainingCount--) {
+            probes.add(new DatagramFrame.Probe(trainId, remainingCount));
         }
+        // A long train that overflows a queue loses its last probe and gets no result.
+        trainLength = SHORT_TRAIN_LENGTH;
         pacer.writeBurst(() -> link.sendFrames(probes));
     }
 }

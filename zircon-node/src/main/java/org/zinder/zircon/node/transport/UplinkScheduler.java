@@ -17,11 +17,13 @@ final class UplinkScheduler {
     private final EventLoop eventLoop;
     private final DatagramPacer pacer;
     private final RedundancyEncoder redundancy;
+    private final CodecPair codecs;
     private final Map<Priority, ArrayDeque<SendQueue>> rotations = new EnumMap<>(Priority.class);
     private long backlogBytes;
     private boolean isTaskPending;
 
-    UplinkScheduler(EventLoop eventLoop, DatagramPacer pacer, RedundancyEncoder redundancy) {
+    UplinkScheduler(EventLoop eventLoop, DatagramPacer pacer, RedundancyEncoder redundancy, CodecPair codecs) {
+        this.codecs = codecs;
         this.eventLoop = eventLoop;
         this.pacer = pacer;
         this.redundancy = redundancy;
@@ -66,6 +68,7 @@ final class UplinkScheduler {
             if (rotation == null || !pacer.requestCapacity()) {
                 return;
             }
+            codecs.endBatch();
             writeSlice(rotation);
         }
         submitTask();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds items until their due times, with one timer for all of them. Items with equal times keep their order. */
 final class DelayQueue<T> {
     /** The least time between two timers. It bounds the CPU cost, and adds half of itself to the mean delay in a burst. */
-    private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final EventLoop eventLoop;
     private final ObjLongConsumer<T> consumer;

@@ -1,0 +1,70 @@
+package org.zinder.zircon.node.transport;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * The latest packet-train results. Undisturbed trains agree closely, while a busy receiver, a slow peer or a false report
+ * scatters a result in either direction. An estimate therefore needs a majority that agrees, or else many samples.
+ */
+final class CapacitySamples {
+    private static final int MAX_SAMPLE_COUNT = 15;
+    private static final int MIN_CLUSTER_SIZE = 4;
+    private static final int CONFIRMED_CLUSTER_SIZE = 6;
+    private static final double CLUSTER_WIDTH_RATIO = 1.15;
+
+    /** A receiver that reads a whole train at once reports its processing speed, and such reports agree too. */
+    private static final int MAX_CLUSTERED_BYTES_PER_SECOND = 16_000_000;
+
+    private final ArrayDeque<Integer> samples = new ArrayDeque<>();
+
+    void add(int bytesPerSecond) {
+        samples.add(Math.max(0, bytesPerSecond));
+        if (samples.size() > MAX_SAMPLE_COUNT) {
+            samples.remove();
+        }
+    }
+
+    /** Whether more samples are unlikely to change the estimate. */
+    boolean isConfirmed() {
+        return isMajority(findLargestCluster(), CONFIRMED_CLUSTER_SIZE);
+    }
+
+    /** Empty until some samples agree. Those of a very fast link form no cluster, so their median is used. */
+    OptionalInt estimateBytesPerSecond() {
+        List<Integer> cluster = findLargestCluster();
+        if (isMajority(cluster, MIN_CLUSTER_SIZE)) {
+            // Above the median, because small delays at the receiver lower a sample more often than they raise it.
+            return OptionalInt.of(cluster.get(cluster.size() * 2 / 3));
+        }
+        return samples.size() == MAX_SAMPLE_COUNT
+                ? OptionalInt.of(getSortedSamples().get(MAX_SAMPLE_COUNT / 2))
+                : OptionalInt.empty();
+    }
+
+    private boolean isMajority(List<Integer> cluster, int minSize) {
+        return cluster.size() >= minSize && 2 * cluster.size() > samples.size();
+    }
+
+    private List<Integer> findLargestCluster() {
+        List<Integer> sorted = getSortedSamples().stream()
+                .filter(sample -> sample <= MAX_CLUSTERED_BYTES_PER_SECOND)
+                .toList();
+        List<Integer> largest = List.of();
+        int start = 0;
+        for (int end = 0; end < sorted.size(); end++) {
+            while (sorted.get(end) > sorted.get(start) * CLUSTER_WIDTH_RATIO) {
+                start++;
+            }
+            if (end + 1 - start >= largest.size()) {
+                largest = sorted.subList(start, end + 1);
+            }
+        }
+        return largest;
+    }
+
+    private List<Integer> getSortedSamples() {
+        return samples.stream().sorted().toList();
+    }
+}

@@ -1,0 +1,112 @@
+package org.zinder.zircon.node.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandler;
+import io.netty.channel.socket.DatagramPacket;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The dialer's and the acceptor's QUIC codec on one socket. Netty's codecs forward no inbound event, so each is called
+ * directly.
+ *
+ * <p>A codec acknowledges whenever a batch of reads ends, which on a home link is after every datagram. Ending batches
+ * less often saves uplink and CPU, and delays no message: streams are read as their datagrams arrive.
+ */
+final class CodecPair {
+    static final int MAX_ACK_DELAY_MILLIS = 5;
+
+    private static final long MIN_BATCH_NANOS =
+            TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("x.ack", MAX_ACK_DELAY_MILLIS - 1));
+
+    private static final int POLL_BYTES = 32;
+    private static final int SHORT_HEADER_FLAGS = 0x40;
+
+    private final Channel socket;
+    private final InetSocketAddress localAddress;
+    private final List<ChannelHandlerContext> codecs = new ArrayList<>(2);
+    private boolean isBatchOpen;
+    private boolean isBatchUrgent;
+    private boolean isTimerScheduled;
+    private long batchEndNanos = System.nanoTime();
+
+    CodecPair(Channel socket) {
+        this.socket = socket;
+        this.localAddress = (InetSocketAddress) socket.localAddress();
+    }
+
+    /** The dialer's codec comes last, because an outbound connect is handled by the first codec that it reaches. */
+    void install(ChannelHandler acceptorCodec, ChannelHandler dialerCodec) {
+        codecs.add(socket.pipeline().addLast(acceptorCodec).lastContext());
+        codecs.add(socket.pipeline().addLast(dialerCodec).lastContext());
+    }
+
+    /** QUIC identifies a path by both addresses, so the recipient is always the bound address, even a wildcard. */
+    void read(QuicLink link, ByteBuf datagram, InetSocketAddress sender) {
+        isBatchOpen = true;
+        isBatchUrgent |= link.isLocal();
+        ChannelHandlerContext codec = link.isInbound() ? codecs.getFirst() : codecs.getLast();
+        try {
+            getHandler(codec).channelRead(codec, new DatagramPacket(datagram, localAddress, sender));
+        } catch (Exception e) {
+            socket.pipeline().fireExceptionCaught(e);
+        }
+        // TLS advances when the batch ends, and the next datagram may need the keys that this one yields.
+        if (!link.isOpen()) {
+            endBatch();
+        }
+    }
+
+    /**
+     * A handshake completes while Netty sends, but Netty looks for that only after it has read a datagram, which would
+     * cost a round trip. This makes it look, with a datagram that QUIC discards as undecryptable.
+     */
+    void pollHandshake(QuicLink link) {
+        ByteBuf datagram = socket.alloc()
+                .directBuffer(POLL_BYTES)
+                .writeByte(SHORT_HEADER_FLAGS)
+                .writeLong(link.getId());
+        read(link, datagram.writeZero(POLL_BYTES - datagram.writerIndex()), link.getRemoteAddress());
+    }
+
+    void onReadComplete() {
+        long remainingNanos = batchEndNanos + MIN_BATCH_NANOS - System.nanoTime();
+        if (isBatchUrgent || remainingNanos <= 0) {
+            endBatch();
+        } else if (isBatchOpen && !isTimerScheduled) {
+            isTimerScheduled = true;
+            var unused = socket.eventLoop().schedule(this::onTimer, remainingNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Must precede a stream write, because a connection sends nothing while it is part of a batch. */
+    void endBatch() {
+        if (!isBatchOpen) {
+            return;
+        }
+        isBatchOpen = false;
+        isBatchUrgent = false;
+        batchEndNanos = System.nanoTime();
+        for (ChannelHandlerContext codec : codecs) {
+            try {
+                getHandler(codec).channelReadComplete(codec);
+            } catch (Exception e) {
+                socket.pipeline().fireExceptionCaught(e);
+            }
+        }
+    }
+
+    private void onTimer() {
+        isTimerScheduled = false;
+        endBatch();
+    }
+
+    private static ChannelInboundHandler getHandler(ChannelHandlerContext codec) {
+        return (ChannelInboundHandler) codec.handler();
+    }
+}
