@@ -21,8 +21,7 @@ import java.util.concurrent.TimeUnit;
 final class CodecPair {
     static final int MAX_ACK_DELAY_MILLIS = 5;
 
-    private static final long MIN_BATCH_NANOS =
-            TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("x.ack", MAX_ACK_DELAY_MILLIS - 1));
+    private static final long MIN_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(MAX_ACK_DELAY_MILLIS - 1);
 
     private static final int POLL_BYTES = 32;
     private static final int SHORT_HEADER_FLAGS = 0x40;

@@ -22,7 +22,10 @@ final class QuicCodecs {
     static final int MAX_PAYLOAD_BYTES = 1452 - ParityGroup.HEADER_BYTES;
 
     private static final String APPLICATION_PROTOCOL = "zircon";
-    private static final int INITIAL_WINDOW_PACKETS = Integer.getInteger("x.iw", 200);
+
+    /** One round trip of a typical uplink, so that an idle tunnel hop needs no slow start. BBR keeps it as a minimum. */
+    private static final int INITIAL_WINDOW_PACKETS = 200;
+
     private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
 
@@ -71,7 +74,7 @@ final class QuicCodecs {
 
     private static <B extends QuicCodecBuilder<B>> B configure(B builder) {
         return builder.localConnectionIdLength(ConnectionIds.LENGTH_BYTES)
-                .congestionControlAlgorithm(QuicCongestionControlAlgorithm.valueOf(System.getProperty("x.cc", "BBR")))
+                .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
                 .initialCongestionWindowPackets(INITIAL_WINDOW_PACKETS)
                 .discoverPmtu(true)
                 .maxSendUdpPayloadSize(MAX_PAYLOAD_BYTES)

@@ -15,7 +15,7 @@ import java.util.List;
  */
 final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
     /** Half a chunk. Used while the uplink has room, which includes the last chunks of a file. */
-    private static final int SHORT_GROUP_SIZE = Integer.getInteger("x.short", 13);
+    private static final int SHORT_GROUP_SIZE = 13;
 
     /** A whole chunk. Used under a backlog, when each parity datagram delays data. */
     private static final int LONG_GROUP_SIZE = 30;
@@ -44,7 +44,7 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
             return;
         }
         QuicLink link = links.find(ConnectionIds.getPeerId(ConnectionIds.readDestinationId(datagram)));
-        if (link == null || link.isLocal() || (SHORT_GROUP_SIZE == 0 && link.isOpen())) {
+        if (link == null || link.isLocal()) {
             pacer.write(packet, promise, link != null && link.isLocal());
             return;
         }
@@ -53,7 +53,7 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
         }
         if (ParityGroup.isMember(datagram)) {
             link.getSentGroup().add(datagram);
-        } else if (link.isDuplicationRequested() && SHORT_GROUP_SIZE > 0) {
+        } else if (link.isDuplicationRequested()) {
             pacer.write(packet.retainedDuplicate());
         }
         pacer.write(packet, promise, false);
@@ -97,10 +97,7 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
     private void writeParity(QuicLink link) {
         long destinationId = ConnectionIds.getPeerId(link.getId());
         ByteBuf parity = link.getSentGroup().createParity(ByteBufAllocator.DEFAULT, destinationId);
-        if (SHORT_GROUP_SIZE == 0) {
-            parity.release();
-            return;
-        }
+
         pacer.write(new DatagramPacket(parity, link.getRemoteAddress()));
     }
 }

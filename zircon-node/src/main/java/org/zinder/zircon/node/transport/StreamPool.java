@@ -18,7 +18,7 @@ import org.zinder.zircon.core.host.Link;
 final class StreamPool {
     static final int MAX_STREAMS = 33;
 
-    private static final int MAX_POOLED_STREAMS = Integer.getInteger("x.streams", MAX_STREAMS - 1);
+    private static final int MAX_POOLED_STREAMS = MAX_STREAMS - 1;
     private static final int REUSE_DELAY_ROUND_TRIPS = 2;
     private static final QuicStreamPriority CONTROL_PRIORITY = new QuicStreamPriority(0, false);
 

@@ -54,7 +54,7 @@ final class ImpairedNetwork implements AutoCloseable {
     }
 
     /** {@code receiver} gets the messages of all inbound links, on the node's event loop. */
-    Node startNode(NodeConditions conditions, TransportOptions options, Consumer<Message> receiver) throws IOException {
+    Node startNode(NodeConditions conditions, Consumer<Message> receiver) throws IOException {
         EventLoop eventLoop = group.next();
         DatagramImpairment impairment = new DatagramImpairment(
                 profile,
@@ -66,7 +66,7 @@ final class ImpairedNetwork implements AutoCloseable {
                 eventLoop,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 authority.mintInvite(Role.VOLUNTEER).getCredentials(),
-                options.withDatagramHandlers(List.of(impairment)));
+                TransportOptions.DEFAULTS.withDatagramHandlers(List.of(impairment)));
         conditionsByAddress.put(transport.getLocalAddress(), conditions);
         transports.add(transport);
         eventLoop

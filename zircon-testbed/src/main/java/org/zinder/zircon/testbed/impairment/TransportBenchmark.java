@@ -22,7 +22,6 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Opaque;
-import org.zinder.zircon.node.transport.TransportOptions;
 import org.zinder.zircon.testbed.impairment.ImpairedNetwork.Node;
 
 /**
@@ -123,7 +122,7 @@ final class TransportBenchmark {
 
     private Reader createReader() throws IOException {
         Semaphore arrivals = new Semaphore(0);
-        Node reader = network.startNode(conditions, TransportOptions.DEFAULTS, message -> arrivals.release());
+        Node reader = network.startNode(conditions, message -> arrivals.release());
         readerNodes.add(reader);
         List<Supplier<Consumer<Message>>> chains = new ArrayList<>();
         for (int chain = 0; chain < scenario.chainCount; chain++) {
@@ -132,9 +131,7 @@ final class TransportBenchmark {
             for (int hop = 0; hop < scenario.hopCount; hop++) {
                 CompletableFuture<Consumer<Message>> hopOutput = new CompletableFuture<>();
                 Node relay = network.startNode(
-                        conditions,
-                        TransportOptions.DEFAULTS,
-                        message -> hopOutput.join().accept(message));
+                        conditions, message -> hopOutput.join().accept(message));
                 Node acceptor = next;
                 Thread.startVirtualThread(() -> hopOutput.complete(dialUntilConnected(relay, acceptor)));
                 senders.add(relay);

@@ -1,0 +1,125 @@
+package org.zinder.zircon.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.node.transport.TestNetwork.take;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DatagramPacket;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.node.transport.TestNetwork.Node;
+
+class AdmissionTest {
+    private static final long ACCEPTOR_ID = 0x0102030405060700L;
+
+    private final TestNetwork network = new TestNetwork();
+
+    @AfterEach
+    void closeNetwork() {
+        network.close();
+    }
+
+    @Test
+    void initialIdMatchesTheFixture() {
+        assertThat(HexFormat.of().formatHex(new Admission(new byte[32]).createInitialId(ACCEPTOR_ID)))
+                .isEqualTo("0102030405060700e469bf748d5e967dbada565d");
+    }
+
+    @Test
+    void initialIsAdmittedOnceAndOnlyUnderTheNetworksSecret() {
+        Admission admission = new Admission(new byte[32]);
+        ByteBuf initial = createInitial(1, admission.createInitialId(ACCEPTOR_ID));
+        assertThat(new Admission(new byte[] {1}).isValidInitial(initial, ACCEPTOR_ID))
+                .isFalse();
+        assertThat(admission.isValidInitial(initial.slice(0, 1199), ACCEPTOR_ID))
+                .isFalse();
+        assertThat(admission.isValidInitial(initial, ACCEPTOR_ID)).isTrue();
+        admission.recordAdmission(ACCEPTOR_ID);
+        assertThat(admission.isValidInitial(initial, ACCEPTOR_ID)).isFalse();
+    }
+
+    @Test
+    void hostWithoutInviteGetsNoReply() throws Exception {
+        Set<InetSocketAddress> recipients = Collections.synchronizedSet(new HashSet<>());
+        Node acceptor = network.startNode(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                recipients.add(((DatagramPacket) message).recipient());
+                var unused = context.write(message, promise);
+            }
+        });
+        InetSocketAddress address = acceptor.transport().getLocalAddress();
+        byte[] validId = new Admission(acceptor.credentials().getAdmissionSecret()).createInitialId(ACCEPTOR_ID);
+        Random random = new Random(1);
+        try (DatagramSocket stranger = new DatagramSocket(TestNetwork.ANY_PORT);
+                TestNetwork otherNetwork = new TestNetwork()) {
+            send(stranger, address, ByteBufUtil.getBytes(createInitial(1, new byte[20])));
+            send(stranger, address, ByteBufUtil.getBytes(createInitial(0x1a2a3a4a, validId)));
+            for (int length = 0; length < 1500; length += 13) {
+                byte[] noise = new byte[length];
+                random.nextBytes(noise);
+                send(stranger, address, noise);
+            }
+            assertThat(otherNetwork.dial(otherNetwork.startNode(), address)).isEmpty();
+        }
+
+        // The socket is read in order, so the member's handshake ends after everything above was handled.
+        Node member = network.startNode();
+        network.connect(member, acceptor);
+        take(acceptor.accepted());
+        assertThat(Set.copyOf(recipients)).containsExactly(member.transport().getLocalAddress());
+    }
+
+    @Test
+    void certificateOfAnotherNetworkIsNotTrusted() throws Exception {
+        MemberTrustManager trustManager = new MemberTrustManager(network.mintCredentials());
+        trustManager.checkClientTrusted(
+                new X509Certificate[] {network.mintCredentials().getCertificate()}, "EdDSA");
+        try (TestNetwork otherNetwork = new TestNetwork()) {
+            X509Certificate[] chain = {otherNetwork.mintCredentials().getCertificate()};
+            assertThatThrownBy(() -> trustManager.checkClientTrusted(chain, "EdDSA"))
+                    .isInstanceOf(CertificateException.class);
+            assertThatThrownBy(() -> trustManager.checkServerTrusted(chain, "EdDSA"))
+                    .isInstanceOf(CertificateException.class);
+        }
+    }
+
+    @Test
+    void peerAtItsLinkLimitIsRefusedWhileOthersConnect() throws Exception {
+        Node acceptor = network.startNode();
+        Node flooder = network.startNode();
+        for (int index = 0; index < LinkTable.MAX_INBOUND_LINKS_PER_PEER; index++) {
+            network.connect(flooder, acceptor);
+        }
+        assertThat(network.dial(flooder, acceptor.transport().getLocalAddress()))
+                .isEmpty();
+        assertThat(network.dial(network.startNode(), acceptor.transport().getLocalAddress()))
+                .isPresent();
+    }
+
+    private static ByteBuf createInitial(int version, byte[] destinationId) {
+        ByteBuf initial = Unpooled.buffer().writeByte(0xc0).writeInt(version);
+        initial.writeByte(destinationId.length).writeBytes(destinationId);
+        return initial.writeZero(1200 - initial.writerIndex());
+    }
+
+    private static void send(DatagramSocket socket, InetSocketAddress address, byte[] payload) throws IOException {
+        socket.send(new java.net.DatagramPacket(payload, payload.length, address));
+    }
+}

@@ -1,0 +1,35 @@
+package org.zinder.zircon.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Link;
+
+class LivenessTest {
+    private static final long KEEPALIVE_NANOS = Link.KEEPALIVE_INTERVAL.toNanos();
+    private static final long SILENCE_NANOS = Link.SILENCE_TIMEOUT.toNanos();
+
+    private final Liveness liveness = new Liveness(0);
+
+    @Test
+    void idleLinkIsProbedAndDoesNotExpire() {
+        assertThat(liveness.needsProbe(KEEPALIVE_NANOS - 1)).isFalse();
+        assertThat(liveness.needsProbe(KEEPALIVE_NANOS)).isTrue();
+        assertThat(liveness.isExpired(10 * KEEPALIVE_NANOS)).isFalse();
+    }
+
+    @Test
+    void timeoutRunsFromTheFirstUnansweredSend() {
+        liveness.recordSend(0);
+        liveness.recordSend(SILENCE_NANOS - 1);
+        assertThat(liveness.isExpired(SILENCE_NANOS - 1)).isFalse();
+        assertThat(liveness.isExpired(SILENCE_NANOS)).isTrue();
+    }
+
+    @Test
+    void anyDatagramCountsAsAnAnswer() {
+        liveness.recordSend(0);
+        liveness.recordReceive(1);
+        assertThat(liveness.isExpired(SILENCE_NANOS)).isFalse();
+    }
+}

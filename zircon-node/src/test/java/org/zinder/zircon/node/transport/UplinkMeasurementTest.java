@@ -1,0 +1,47 @@
+package org.zinder.zircon.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class UplinkMeasurementTest {
+    @Test
+    void trainGivesTheRateOfItsSpacing() {
+        PacketTrain train = new PacketTrain();
+        for (int index = 0; index < 9; index++) {
+            assertThat(train.recordProbe(new DatagramFrame.Probe(7, 9 - index), index * 1_000_000L))
+                    .isEmpty();
+        }
+        assertThat(train.recordProbe(new DatagramFrame.Probe(7, 0), 9_000_000).orElseThrow() / 1000.0)
+                .isBetween(DatagramFrame.Probe.WIRE_BYTES - 1.0, DatagramFrame.Probe.WIRE_BYTES + 1.0);
+    }
+
+    @Test
+    void outliersDoNotMoveTheEstimate() {
+        assertThat(estimate(-5, 1_000_000, Integer.MAX_VALUE, 1_010_000, 990_000, 20_000, 1_005_000)
+                        .orElseThrow())
+                .isBetween(990_000, 1_010_000);
+    }
+
+    @Test
+    void fewSamplesThatDisagreeGiveNoEstimate() {
+        assertThat(estimate(100_000, 500_000, 900_000, 3_000_000, 9_000_000)).isEmpty();
+    }
+
+    @Test
+    void manySamplesThatDisagreeGiveTheirMedian() {
+        assertThat(estimate(IntStream.rangeClosed(1, 15)
+                        .map(index -> index * 10_000_000)
+                        .toArray()))
+                .hasValue(80_000_000);
+    }
+
+    private static OptionalInt estimate(int... rates) {
+        CapacitySamples samples = new CapacitySamples();
+        Arrays.stream(rates).forEach(samples::add);
+        return samples.estimateBytesPerSecond();
+    }
+}
