@@ -1,0 +1,115 @@
+package org.zinder.zircon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code bin/zircon} in a minimal checkout, with scripts in place of {@code java} and {@code mvn}. */
+@Timeout(300)
+@DisabledOnOs(OS.WINDOWS)
+class LauncherScriptTest {
+    private static final String SOURCE_FILE = "zircon-cli/src/main/Source.java";
+
+    @TempDir
+    Path directory;
+
+    private Path checkout;
+    private Path buildLog;
+
+    @BeforeEach
+    void createCheckout() throws IOException {
+        checkout = directory.resolve("a checkout");
+        buildLog = writeFile(directory.resolve("builds.txt"), "");
+        for (String name : List.of("pom.xml", ".mvn/jvm.config", "zircon-cli/pom.xml", SOURCE_FILE)) {
+            writeFile(checkout.resolve(name), name);
+        }
+        for (String name : List.of("bin/zircon", "bin/common.sh")) {
+            writeFile(checkout.resolve(name), Files.readString(Path.of("..", name)));
+        }
+        createJdk("17");
+        createJdk("25");
+        writeFile(directory.resolve("jdk-25/bin/mvn"), """
+                #!/bin/sh
+                echo build >> '%s'
+                grep -q broken %s && { echo 'compilation error'; exit 1; }
+                resources=zircon-node/target/classes/org/zinder/zircon/node/runtime
+                mkdir -p zircon-cli/target $resources
+                touch zircon-cli/target/zircon.jar $resources/node.options
+                """.formatted(buildLog, SOURCE_FILE));
+    }
+
+    @Test
+    void skipsOldJavaHomeAndPassesArgumentsThroughSymbolicLink() throws Exception {
+        Path link = Files.createSymbolicLink(directory.resolve("zircon"), checkout.resolve("bin/zircon"));
+
+        List<String> output = runLauncher(link);
+
+        assertThat(output)
+                .startsWith("java 25")
+                .containsSubsequence("-XX:+UseSerialGC", "-Xmx1g")
+                .endsWith("get", "two words");
+    }
+
+    @Test
+    void rebuildsOnlyWhenSourcesChange() throws Exception {
+        runLauncher(checkout.resolve("bin/zircon"));
+        Path movedCheckout = Files.move(checkout, directory.resolve("moved"));
+        runLauncher(movedCheckout.resolve("bin/zircon"));
+        assertThat(buildLog).content().hasLineCount(1);
+
+        writeFile(movedCheckout.resolve(SOURCE_FILE), "changed");
+        runLauncher(movedCheckout.resolve("bin/zircon"));
+        assertThat(buildLog).content().hasLineCount(2);
+    }
+
+    @Test
+    void failedBuildDoesNotRunTheStaleOne() throws Exception {
+        runLauncher(checkout.resolve("bin/zircon"));
+        writeFile(checkout.resolve(SOURCE_FILE), "broken");
+
+        Process process = startLauncher(checkout.resolve("bin/zircon"));
+
+        assertThat(process.inputReader().lines()).isEmpty();
+        assertThat(process.errorReader().lines()).contains("compilation error");
+        assertThat(process.waitFor()).isEqualTo(1);
+    }
+
+    private List<String> runLauncher(Path script) throws IOException, InterruptedException {
+        Process process = startLauncher(script);
+        List<String> output = process.inputReader().lines().toList();
+        assertThat(process.waitFor()).isZero();
+        return output;
+    }
+
+    private Process startLauncher(Path script) throws IOException {
+        ProcessBuilder builder =
+                new ProcessBuilder(script.toString(), "get", "two words").directory(directory.toFile());
+        builder.environment().put("JAVA_HOME", directory.resolve("jdk-17").toString());
+        builder.environment().put("PATH", directory.resolve("jdk-25/bin") + ":" + System.getenv("PATH"));
+        builder.environment().put("ZIRCON_JAVA_OPTS", "-Xms1g -Xmx1g");
+        return builder.start();
+    }
+
+    private void createJdk(String version) throws IOException {
+        Path home = directory.resolve("jdk-" + version);
+        writeFile(home.resolve("release"), "JAVA_VERSION=\"" + version + ".0.1\"\n");
+        writeFile(home.resolve("bin/javac"), "");
+        writeFile(home.resolve("bin/java"), "#!/bin/sh\nprintf '%s\\n' 'java " + version + "' \"$@\"\n");
+    }
+
+    private static Path writeFile(Path file, String text) throws IOException {
+        Files.createDirectories(file.getParent());
+        return Files.setPosixFilePermissions(
+                Files.writeString(file, text), PosixFilePermissions.fromString("rwx------"));
+    }
+}
