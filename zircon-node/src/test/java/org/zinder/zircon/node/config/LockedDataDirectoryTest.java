@@ -16,7 +16,7 @@ import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.identity.Invite;
 
 class LockedDataDirectoryTest {
-    private static final InetSocketAddress ADDRESS = new InetSocketAddress("127.0.0.1", 9);
+    private static final InetSocketAddress ADDRESS = Addresses.parse("127.0.0.1:9");
 
     private final Authority authority = Authority.createInMemory(List.of(ADDRESS), 12);
     private final Invite invite = authority.mintInvite(Role.VOLUNTEER);

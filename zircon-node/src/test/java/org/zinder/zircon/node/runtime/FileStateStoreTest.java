@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,11 +16,12 @@ import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
 
 class FileStateStoreTest {
     private static final Contact GUARD =
-            new Contact(new NodeId(-5, 7), Color.BLUE, new InetSocketAddress("127.0.0.1", 9), 2_000_000, false);
+            new Contact(new NodeId(-5, 7), Color.BLUE, Addresses.parse("127.0.0.1:9"), 2_000_000, false);
 
     @TempDir
     Path directory;
@@ -37,7 +37,7 @@ class FileStateStoreTest {
     @Test
     void savesCollapseAndCloseWritesTheLatest() throws IOException {
         Path file = directory.resolve("state.json");
-        Contact ipv6Peer = new Contact(new NodeId(1, 2), Color.RED, new InetSocketAddress("::1", 9), 5, true);
+        Contact ipv6Peer = new Contact(new NodeId(1, 2), Color.RED, Addresses.parse("[::1]:9"), 5, true);
         SavedState latest = new SavedState(Color.BLUE, List.of(GUARD), List.of(ipv6Peer), 17);
         List<Runnable> queuedWrites = new ArrayList<>();
         try (FileStateStore store = new FileStateStore(file, queuedWrites::add)) {

@@ -20,6 +20,7 @@ import org.zinder.zircon.core.client.ChunkSession.Urgency;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigKey;
 import org.zinder.zircon.node.config.ConfigLoader;
 import org.zinder.zircon.node.config.DataDirectory;
@@ -40,8 +41,8 @@ class ZirconNodeTest {
 
     @BeforeEach
     void openSeed() throws IOException {
-        silentSeed = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0));
-        seeds = List.of(new InetSocketAddress("127.0.0.1", silentSeed.getLocalPort()));
+        silentSeed = new DatagramSocket(Addresses.parse("127.0.0.1:0"));
+        seeds = List.of(Addresses.parse("127.0.0.1:" + silentSeed.getLocalPort()));
         dataDirectory = directory.resolve("data");
     }
 
