@@ -90,11 +90,12 @@ enum Armor {
         if (compact.lastIndexOf(beginMarker) != beginIndex) {
             throw new InvalidIdentityException("the text holds more than one " + getNoun() + "; keep exactly one");
         }
-        int endIndex = compact.indexOf(removeIgnored(formatMarker("END")), beginIndex);
+        int bodyIndex = beginIndex + beginMarker.length();
+        int endIndex = compact.indexOf(removeIgnored(formatMarker("END")), bodyIndex);
         if (endIndex < 0) {
             throw createError("is truncated: the line " + formatMarker("END") + " is missing");
         }
-        return compact.substring(beginIndex + beginMarker.length(), endIndex);
+        return compact.substring(bodyIndex, endIndex);
     }
 
     private ByteBuffer decodeBody(String body) {

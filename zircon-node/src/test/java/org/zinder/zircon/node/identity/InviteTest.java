@@ -98,6 +98,7 @@ class InviteTest {
         assertRejected("", "BEGIN ZIRCON INVITE----- is missing");
         assertRejected(readFixture("authority-v1.txt"), "not an invite");
         assertRejected(FIXTURE.substring(0, END_INDEX), "truncated");
+        assertRejected("BEGIN ZIRCON INVITEND ZIRCON INVITE", "truncated");
         assertRejected(FIXTURE + FIXTURE, "more than one invite");
         assertRejected(FIXTURE.substring(0, BODY_INDEX) + FIXTURE.substring(END_INDEX), "checksum");
         assertRejected(FIXTURE.substring(0, BODY_INDEX) + FIXTURE.substring(BODY_INDEX + 1), "checksum");

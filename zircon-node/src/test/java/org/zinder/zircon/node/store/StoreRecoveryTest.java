@@ -173,9 +173,7 @@ class StoreRecoveryTest {
                 List<StampedChunk> missing = chunks.stream()
                         .filter(chunk -> harness.readChunk(chunk.getKey()) == null)
                         .toList();
-                assertThat(missing)
-                        .as("offset %d", offset)
-                        .allMatch(chunk -> harness.writeChunk(chunk) || harness.writeChunk(chunk));
+                assertThat(missing).as("offset %d", offset).allMatch(chunk -> writeWithRetry(harness, chunk));
                 assertThat(chunks)
                         .as("offset %d", offset)
                         .allMatch(chunk -> chunk.equals(harness.readChunk(chunk.getKey())));
@@ -265,6 +263,11 @@ class StoreRecoveryTest {
             harness.assertHoldsExactly(CHUNKS);
             assertThat(harness.writeChunk(NEW_CHUNK)).isTrue();
         }
+    }
+
+    /** The write that reveals a corrupt index is refused, and the rebuild follows it. */
+    private static boolean writeWithRetry(StoreHarness harness, StampedChunk chunk) {
+        return IntStream.range(0, 2).anyMatch(_ -> harness.writeChunk(chunk));
     }
 
     private void fillStore() throws IOException {
