@@ -15,7 +15,7 @@ import org.zinder.zircon.core.model.Chunk;
  */
 public final class StripeFetch {
     /** Requests per chunk. The session has already hedged and rerouted each one before it reports a failure. */
-    static final int MAX_ATTEMPTS = 2;
+    public static final int MAX_ATTEMPTS = 2;
 
     public enum State {
         PENDING,

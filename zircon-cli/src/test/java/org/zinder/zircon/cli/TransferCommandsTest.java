@@ -1,0 +1,131 @@
+package org.zinder.zircon.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.node.runtime.NodeJvm;
+import org.zinder.zircon.testbed.cluster.Cluster;
+import org.zinder.zircon.testbed.cluster.ClusterSettings;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code put}, {@code get} and {@code check} as processes, on a real cluster. */
+@Timeout(600)
+class TransferCommandsTest {
+    @TempDir
+    static Path clusterDirectory;
+
+    private static AutoCloseable runningCluster;
+    private static String publisherDirectory;
+    private static String readerDirectory;
+
+    @TempDir
+    Path directory;
+
+    private record Outcome(int exitCode, byte[] stdout, String stderr) {
+        String getOutput() {
+            assertThat(exitCode).as(stderr).isZero();
+            return new String(stdout, UTF_8).strip();
+        }
+    }
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        Cluster cluster = new Cluster(clusterDirectory, _ -> {});
+        runningCluster = cluster.startAttached(ClusterSettings.createMinimal());
+        publisherDirectory = cluster.readState().getNode(0).dataDir();
+        readerDirectory = cluster.readState().getNode(5).dataDir();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        runningCluster.close();
+    }
+
+    @Test
+    void directoryIsPublishedCheckedAndFetchedWithOnlyAnInvite() throws Exception {
+        byte[] content = new byte[300_000];
+        new Random(1).nextBytes(content);
+        Files.write(Files.createDirectories(directory.resolve("books/old")).resolve("a b.pdf"), content);
+        String link =
+                runProcess("", "put", "books", "--data-dir", publisherDirectory).getOutput();
+        JsonNode health = JsonMapper.shared()
+                .readTree(runProcess("", "check", link, "--json", "--data-dir", readerDirectory)
+                        .getOutput());
+        assertThat(health.at("/files/0/path").asString()).isEqualTo("old/a b.pdf");
+        assertThat(health.at("/files/0/minReplicaCount").asInt()).isGreaterThanOrEqualTo(9);
+        String invite = runProcess(
+                        "",
+                        "network",
+                        "invite",
+                        clusterDirectory.resolve("network").toString(),
+                        "--role",
+                        "reader")
+                .getOutput();
+        assertThat(runProcess("", "get", link, "--invite", invite, "-o", "copy").getOutput())
+                .isEqualTo("copy");
+        assertThat(directory.resolve("copy/old/a b.pdf")).hasBinaryContent(content);
+    }
+
+    @Test
+    void standardStreamsCarryTheContentAndAWrappedLink() throws Exception {
+        String link = runProcess("text\0\n", "put", "-", "--data-dir", publisherDirectory)
+                .getOutput();
+        String pasted = "<" + link.substring(0, 70) + "\n" + link.substring(70) + ">.\n";
+        assertThat(runProcess(pasted, "get", "-", "-o", "-", "--data-dir", readerDirectory)
+                        .stdout())
+                .asString(UTF_8)
+                .isEqualTo("text\0\n");
+    }
+
+    @Test
+    void failuresGiveOneLineAndTheDocumentedExitCode() throws Exception {
+        String absentLink = new FileLink(new ChunkKey(1, 2, 3, 4), new FileKey(5, 6, 7, 8)).toUri();
+        assertFailure(3, "not found", "get", absentLink);
+        assertFailure(2, "damaged", "get", absentLink.substring(0, 100));
+        assertFailure(2, "no such directory", "get", absentLink, "-o", "missing/file");
+        assertFailure(2, "missing: no such file", "put", "missing");
+        assertFailure(2, "PATH is empty", "put", "");
+        assertThat(directory.toFile().list()).containsExactly("stderr");
+    }
+
+    private void assertFailure(int expectedExitCode, String expectedText, String... arguments) throws Exception {
+        Outcome outcome = runProcess(
+                "",
+                Stream.concat(Stream.of(arguments), Stream.of("--data-dir", readerDirectory))
+                        .toArray(String[]::new));
+        assertThat(outcome.stderr()).hasLineCount(1).contains(expectedText);
+        assertThat(outcome.exitCode()).isEqualTo(expectedExitCode);
+        assertThat(outcome.stdout()).isEmpty();
+    }
+
+    private Outcome runProcess(String stdin, String... arguments) throws IOException, InterruptedException {
+        Path stderrFile = directory.resolve("stderr");
+        ProcessBuilder builder = NodeJvm.createProcessBuilder(
+                        List.of(), ZirconCommand.class.getName(), List.of(arguments))
+                .directory(directory.toFile())
+                .redirectError(stderrFile.toFile());
+        builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
+        Process process = builder.start();
+        try (OutputStream input = process.getOutputStream()) {
+            input.write(stdin.getBytes(UTF_8));
+        }
+        byte[] stdout = process.getInputStream().readAllBytes();
+        return new Outcome(process.waitFor(), stdout, Files.readString(stderrFile));
+    }
+}
