@@ -168,12 +168,15 @@ final class LoadRun {
             Duration offset = WINDOW.multipliedBy(windowCount);
             ended = requestsEnded.await(getRemainingNanos(offset), TimeUnit.NANOSECONDS);
             UsageMeter.Reading reading = meter.takeReading();
-            history.append(new HistoryEntry.Usage(
-                    ended ? System.currentTimeMillis() : start.plus(offset).toEpochMilli(),
-                    reading.nodeCount(),
-                    reading.computeCoresSince(previous),
-                    reading.residentBytes().getSum(),
-                    Math.max(0, reading.residentBytes().getMax())));
+            // Process CPU time advances in ticks, so a brief last window would give a meaningless rate.
+            if (windowCount == 1 || reading.nanoTime() - previous.nanoTime() > WINDOW.toNanos() / 2) {
+                history.append(new HistoryEntry.Usage(
+                        start.plus(offset).toEpochMilli(),
+                        reading.nodeCount(),
+                        reading.computeCoresSince(previous),
+                        reading.residentBytes().getSum(),
+                        Math.max(0, reading.residentBytes().getMax())));
+            }
             previous = reading;
             if (!ended) {
                 progress.accept(offset.toSeconds() + " s: " + flushRequests());

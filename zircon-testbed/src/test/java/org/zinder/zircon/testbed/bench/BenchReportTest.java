@@ -1,0 +1,121 @@
+package org.zinder.zircon.testbed.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.testbed.bench.BenchReport.Latencies;
+
+class BenchReportTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void opensVersion1Fixture() throws IOException {
+        try (InputStream fixture = BenchReportTest.class.getResourceAsStream("history-v1.jsonl");
+                OutputStream file = new GZIPOutputStream(Files.newOutputStream(directory.resolve("a.jsonl.gz")))) {
+            fixture.transferTo(file);
+        }
+        BenchReport report = readReport();
+
+        assertThat(report.passed()).isFalse();
+        assertThat(report.integrity()).isEqualTo(new BenchReport.Integrity(0, 1, 1, 1, 0, 0));
+        assertThat(report.phases().getFirst().latencies().getLast())
+                .isEqualTo(new Latencies("cold-chunk", 4, 0, 1, 0, 500L, null, null, null, 0.5));
+        assertThat(report.cost()).isEqualTo(new BenchReport.Cost(10, 3, 0.25, 0.253, 100_000_000, 110_000_000));
+        assertThat(report.events()).containsExactly(new BenchReport.Event(5, 0, "node 9 crashed"));
+        assertThat(report.formatText()).contains("FAILED", "false not-found 1");
+        assertThat(report.formatJson()).contains("\"p99Millis\" : null");
+    }
+
+    @Test
+    void refusalsRankAboveEveryLatencyAndCrashedClientsAreExcluded() throws IOException {
+        writeHistory(
+                0, createRequests("steady", 0, Outcome.OK, 99), createRequests("steady", 0, Outcome.CLIENT_CRASHED, 9));
+        writeHistory(
+                1,
+                createRequests("steady", 10_000, Outcome.RETRY_LATER, 1),
+                createRequests("cut", 60_000, Outcome.OK, 98),
+                createRequests("cut", 70_000, Outcome.ERROR, 2),
+                createRequests(Workload.WARM_UP_PHASE, -10_000, Outcome.ERROR, 50));
+        BenchReport report = BenchReport.read(List.of(directory), Duration.ofMinutes(1));
+
+        assertThat(report.phases()).extracting(BenchReport.Phase::name).containsExactly("steady", "cut");
+        assertThat(report.series())
+                .extracting(interval -> interval.latencies().getFirst())
+                .containsExactly(
+                        new Latencies("all-chunks", 100, 1, 0, 9, 50L, 95L, 99L, null, 0.99),
+                        new Latencies("all-chunks", 100, 0, 2, 0, 50L, 95L, null, null, 0.98));
+        assertThat(report.passed()).isTrue();
+    }
+
+    @Test
+    void itemThatNoHostReadsBackIsLostOrUnverified() throws IOException {
+        List<Item> items = IntStream.range(0, 3)
+                .mapToObj(index -> Item.createChunk(1, index))
+                .toList();
+        writeHistory(0, new HistoryEntry.Saved(items));
+        writeHistory(1, new HistoryEntry.ReadBack(items.subList(0, 1), items.subList(1, 2)));
+        BenchReport report = readReport();
+
+        assertThat(report.integrity()).isEqualTo(new BenchReport.Integrity(0, 0, 3, 1, 1, 1));
+        assertThat(report.passed()).isFalse();
+    }
+
+    @Test
+    void truncatedCopiedAndMissingHistoriesAreReported() throws IOException {
+        try (HistoryFile history = HistoryFile.create(directory.resolve("live"), createHeader(0))) {
+            history.append(createRequests("steady", 0, Outcome.OK, 7));
+            history.sync();
+            Files.copy(history.getPath(), directory.resolve("a.jsonl.gz"));
+            Files.copy(history.getPath(), directory.resolve("b.jsonl.gz"));
+        }
+        BenchReport report =
+                BenchReport.read(List.of(directory.resolve("a.jsonl.gz"), directory.resolve("b.jsonl.gz")), null);
+
+        assertThat(report.phases().getFirst().latencies().getFirst().count()).isEqualTo(7);
+        assertThat(String.join("; ", report.warnings())).contains("incomplete", "second copy", "hosts [1]");
+    }
+
+    @Test
+    void inputThatIsNoHistoryIsRejected() throws IOException {
+        assertThatIllegalArgumentException().isThrownBy(this::readReport).withMessageContaining("no history file");
+        Files.writeString(directory.resolve("a.jsonl.gz"), "plain text");
+        assertThatIllegalArgumentException().isThrownBy(this::readReport).withMessageContaining("a.jsonl.gz");
+    }
+
+    private BenchReport readReport() throws IOException {
+        return BenchReport.read(List.of(directory), null);
+    }
+
+    private void writeHistory(int hostIndex, HistoryEntry... entries) throws IOException {
+        try (HistoryFile history = HistoryFile.create(directory, createHeader(hostIndex))) {
+            for (HistoryEntry entry : entries) {
+                history.append(entry);
+            }
+            history.append(new HistoryEntry.End());
+        }
+    }
+
+    private static HistoryEntry.Header createHeader(int hostIndex) {
+        return new HistoryEntry.Header(
+                HistoryEntry.VERSION, "id" + hostIndex, "run", hostIndex, 2, "loopback", 16, 1, 0);
+    }
+
+    /** The latencies are 1 to {@code count} ms. */
+    private static HistoryEntry createRequests(String phase, long windowMillis, Outcome outcome, int count) {
+        return new HistoryEntry.Requests(
+                new HistoryEntry.Group(phase, windowMillis, RequestKind.COLD_CHUNK, false, outcome),
+                IntStream.rangeClosed(1, count).boxed().toList());
+    }
+}

@@ -1,0 +1,108 @@
+package org.zinder.zircon.testbed.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.testbed.cluster.Cluster;
+import org.zinder.zircon.testbed.cluster.ClusterNode;
+import org.zinder.zircon.testbed.cluster.ClusterSettings;
+import org.zinder.zircon.testbed.cluster.Deadline;
+import org.zinder.zircon.testbed.cluster.NodeClients;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+
+/** Real nodes with QUIC sockets and SQLite stores. One cluster serves all steps, since it takes seconds to start. */
+class ClusterEndToEndTest {
+    private static final ClusterSettings SETTINGS = ClusterSettings.createLocal(24, 12, NetworkProfile.LOOPBACK);
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void savedContentSurvivesPartitionWipeAndTheCrashOfAFifth() throws Exception {
+        Cluster cluster = new Cluster(directory, _ -> {});
+        Bench bench = new Bench(cluster, directory.resolve("histories"), _ -> {});
+        CorpusPlan plan = new CorpusPlan(1, 0, 1, 20, 5, 1, 1, true, true, 100_000, 2_000_000);
+        try (var _ = cluster.startAttached(SETTINGS);
+                NodeClients clients = new NodeClients()) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> cluster.start(SETTINGS))
+                    .withMessageContaining("is running");
+            bench.preload(plan);
+            checkPartition(cluster, clients, plan.getPopularChunk(0));
+            checkWipe(cluster);
+            checkBench(bench);
+            checkDemo(cluster);
+            pauseProcess(cluster.readState().getNode(0));
+        }
+        assertThat(cluster.readState().findRunningProcesses()).isEmpty();
+    }
+
+    private static void checkPartition(Cluster cluster, NodeClients clients, Item saved) throws Exception {
+        ClusterNode node = cluster.readState().getNode(5);
+        Exchange fetch = new Exchange(clients, node, Request.createRead(saved));
+        cluster.partition(List.of(node.index()));
+        assertThat(fetch.run()).isEqualTo(Outcome.RETRY_LATER);
+        cluster.heal();
+        assertThat(Deadline.createAfter(TIMEOUT).waitUntil(() -> fetch.run() == Outcome.OK))
+                .isTrue();
+    }
+
+    private static void checkWipe(Cluster cluster) throws Exception {
+        ClusterNode before = cluster.readState().getNode(7);
+        Path marker =
+                Files.createFile(before.toDataDirectory().getChunkStorePath().resolve("marker"));
+        ClusterNode after = cluster.restart(List.of(7), true).getFirst();
+        assertThat(marker).doesNotExist();
+        assertThat(after.toProcess()).isEqualTo(before.toProcess());
+        assertThat(after.toApiEndpoint()).isEqualTo(before.toApiEndpoint());
+    }
+
+    private static void checkBench(Bench bench) throws Exception {
+        Map<RequestKind, Integer> counts = Map.of(
+                RequestKind.COLD_CHUNK, 20,
+                RequestKind.POPULAR_CHUNK, 10,
+                RequestKind.DOCUMENT, 1,
+                RequestKind.VIDEO, 1,
+                RequestKind.SEEK, 2,
+                RequestKind.HOT_FILE, 2,
+                RequestKind.INSERT, 3,
+                RequestKind.PUBLISH, 1);
+        bench.run(new Workload(
+                counts, Duration.ofSeconds(2), Duration.ZERO, Duration.ZERO, null, Map.of(), null, null, null));
+        List<Path> histories = List.of(bench.historyDirectory());
+        bench.readBack(histories, List.of(), TIMEOUT);
+
+        BenchReport report = BenchReport.read(histories, null);
+        assertThat(report.passed()).as(report.formatText()).isTrue();
+        assertThat(report.warnings()).isEmpty();
+        assertThat(report.integrity().verifiedCount())
+                .isEqualTo(report.integrity().acknowledgedCount())
+                .isGreaterThanOrEqualTo(29);
+        assertThat(report.phases().getFirst().latencies())
+                .extracting(BenchReport.Latencies::count)
+                .containsExactly(30L, 20L, 10L, 1L, 1L, 1L, 2L, 2L, 3L, 1L);
+    }
+
+    private static void checkDemo(Cluster cluster) throws Exception {
+        List<String> output = new ArrayList<>();
+        new Demo(cluster, 500_000, output::add).run();
+        assertThat(output.getLast()).contains("every byte is identical");
+        assertThat(cluster.readState().findRunningNodes()).hasSize(19);
+    }
+
+    private static void pauseProcess(ClusterNode node) throws Exception {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + node.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}

@@ -1,0 +1,102 @@
+package org.zinder.zircon.testbed.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+
+/** The behavior of a cluster's directory that needs no running node. */
+class ClusterFilesTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void opensVersion1Fixture() throws IOException {
+        ClusterState state = createCluster(readFixture()).readState();
+
+        assertThat(state.settings()).isEqualTo(ClusterSettings.createLocal(16, 16, NetworkProfile.REFERENCE));
+        assertThat(state.getNode(0).toApiEndpoint().token()).isEqualTo("example-token");
+        assertThat(state.getNode(0).cutOff()).isTrue();
+    }
+
+    @Test
+    void errorsNameTheCause() throws IOException {
+        assertThatIllegalArgumentException()
+                .isThrownBy(new Cluster(directory, _ -> {})::stop)
+                .withMessageContaining("holds no cluster");
+        assertThatIllegalArgumentException()
+                .isThrownBy(createCluster("{\"version\": 2}")::readState)
+                .withMessageContaining("format version 2");
+        assertThatIllegalArgumentException()
+                .isThrownBy(createCluster("{")::readState)
+                .withMessageContaining("malformed");
+        Cluster cluster = createCluster(readFixture());
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> cluster.partition(List.of(0, 1)))
+                .withMessageContaining("no node 1");
+    }
+
+    @Test
+    void stopSparesAnUnrelatedProcessWithARecordedPid() throws Exception {
+        Process unrelated = new ProcessBuilder("sleep", "600").start();
+        try {
+            Cluster cluster = createCluster(readFixture().replace("4711", Long.toString(unrelated.pid())));
+
+            cluster.stop();
+
+            assertThat(cluster.readState().getNode(0).crashed()).isTrue();
+            assertThat(unrelated.waitFor(Duration.ofMillis(200))).isFalse();
+        } finally {
+            unrelated.destroyForcibly();
+        }
+    }
+
+    @Test
+    void partitionSeparatesOnlyPairsOnDifferentSides() throws IOException {
+        ClusterState state = createCluster(readFixture()).readState();
+        InetSocketAddress cutOff = new InetSocketAddress("127.0.0.1", 7000);
+        InetSocketAddress first = new InetSocketAddress("127.0.0.1", 7001);
+        InetSocketAddress second = new InetSocketAddress("127.0.0.1", 7002);
+        EmulatedNetwork network = new EmulatedNetwork(state);
+
+        network.applyPartition(state);
+
+        assertThat(network.areSeparated(cutOff, first)).isTrue();
+        assertThat(network.areSeparated(first, cutOff)).isTrue();
+        assertThat(network.areSeparated(first, second)).isFalse();
+    }
+
+    @Test
+    void concurrentAllocatorsShareNoPort() throws IOException {
+        // Together they take over a tenth of the blocks, so random choice alone would collide.
+        try (PortAllocator first = new PortAllocator();
+                PortAllocator second = new PortAllocator()) {
+            assertThat(first.allocatePorts(2500, Set.of()))
+                    .hasSize(2500)
+                    .doesNotHaveDuplicates()
+                    .doesNotContainAnyElementsOf(second.allocatePorts(2500, Set.of()));
+        }
+    }
+
+    private Cluster createCluster(String stateJson) throws IOException {
+        Files.writeString(directory.resolve("cluster.json"), stateJson);
+        return new Cluster(directory, _ -> {});
+    }
+
+    private static String readFixture() throws IOException {
+        try (InputStream input = ClusterFilesTest.class.getResourceAsStream("cluster-v1.json")) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}
