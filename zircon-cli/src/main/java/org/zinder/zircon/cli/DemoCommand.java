@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,12 @@ final class DemoCommand implements Callable<Integer> {
     private static final int NODE_COUNT = 32;
     private static final long FILE_BYTES = 7_000_000;
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
+
+    /**
+     * The demo's processes end before optimized code would pay for its compilation, so this halves their CPU time. It
+     * disables the cryptographic intrinsics and must never apply to a benchmark. See journal/testbed.md.
+     */
+    private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -44,7 +51,8 @@ final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterSettings settings = ClusterSettings.createLocal(NODE_COUNT, nodesPerProcess, profile);
+        ClusterSettings settings = ClusterSettings.createLocal(NODE_COUNT, nodesPerProcess, profile)
+                .withJvmOptions(JVM_OPTIONS);
         Path directory = Files.createTempDirectory("zircon-demo-");
         CountDownLatch cleanedUp = new CountDownLatch(1);
         Thread mainThread = Thread.currentThread();

@@ -34,6 +34,8 @@ public record ClusterSettings(
     public static final double DEFAULT_JOINS_PER_SECOND = 20;
 
     /**
+     * Where this host takes part in a network of many hosts.
+     *
      * @param networkDirectory the output of {@code network init}, of which every host has a copy
      * @param address the name or IP address at which other hosts reach this one
      * @param firstPort node {@code index} uses port {@code firstPort + index}
@@ -70,6 +72,19 @@ public record ClusterSettings(
                 DEFAULT_JOINS_PER_SECOND,
                 List.of(),
                 null);
+    }
+
+    public ClusterSettings withJvmOptions(List<String> options) {
+        return new ClusterSettings(
+                nodeCount,
+                nodesPerProcess,
+                profile,
+                storageBytes,
+                pathCacheBytes,
+                uploadBytesPerSecond,
+                joinsPerSecond,
+                options,
+                host);
     }
 
     /** The cheapest cluster: 16 nodes in one process, without impairment. */

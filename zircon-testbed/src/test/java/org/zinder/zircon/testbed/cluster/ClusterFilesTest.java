@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 
 /** The behavior of a cluster's directory that needs no running node. */
@@ -65,9 +66,9 @@ class ClusterFilesTest {
     @Test
     void partitionSeparatesOnlyPairsOnDifferentSides() throws IOException {
         ClusterState state = createCluster(readFixture()).readState();
-        InetSocketAddress cutOff = new InetSocketAddress("127.0.0.1", 7000);
-        InetSocketAddress first = new InetSocketAddress("127.0.0.1", 7001);
-        InetSocketAddress second = new InetSocketAddress("127.0.0.1", 7002);
+        InetSocketAddress cutOff = Addresses.parse("127.0.0.1:7000");
+        InetSocketAddress first = Addresses.parse("127.0.0.1:7001");
+        InetSocketAddress second = Addresses.parse("127.0.0.1:7002");
         EmulatedNetwork network = new EmulatedNetwork(state);
 
         network.applyPartition(state);
