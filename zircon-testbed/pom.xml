@@ -37,5 +37,12 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- The logs of the node processes that tests start. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <version>2.0.20</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

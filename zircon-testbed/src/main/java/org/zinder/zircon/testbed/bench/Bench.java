@@ -47,9 +47,9 @@ public record Bench(Cluster cluster, Path historyDirectory, Consumer<String> pro
         long totalBytes = Stream.concat(chunks.stream(), files.stream())
                 .mapToLong(Item::sizeBytes)
                 .sum();
-        progress.accept("preloading " + chunks.size() + " chunks and " + files.size() + " files, "
-                + Units.formatBytes(totalBytes) + " before replication");
         return runStep("preload", plan, (executor, history) -> {
+            progress.accept("preloading " + chunks.size() + " chunks and " + files.size() + " files, "
+                    + Units.formatBytes(totalBytes) + " before replication");
             List<Item> saved = Collections.synchronizedList(new ArrayList<>());
             ProgressCounter counter = new ProgressCounter("preloaded", totalBytes, progress);
             try {

@@ -19,6 +19,7 @@ public record NodeProcess(long pid, String id, String logFile) {
     static final String ID_PROPERTY = "zircon.cluster.process";
 
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration SHARED_TRIM_INTERVAL = Duration.ofMinutes(1);
     private static final long MEBIBYTE = 1 << 20;
     private static final long BASE_HEAP_BYTES = 192 * MEBIBYTE;
     private static final long HEAP_BYTES_PER_NODE = 16 * MEBIBYTE;
@@ -40,6 +41,10 @@ public record NodeProcess(long pid, String id, String logFile) {
         // The JDK reads only the first page of a command line, so the id precedes the class path.
         builder.command().add(1, formatIdOption(id));
         findProgram("setsid").ifPresent(setsid -> builder.command().addFirst(setsid.toString()));
+        if (nodes.size() > 1) {
+            // With one malloc arena, the event loops would contend for its lock in the QUIC library.
+            builder.environment().remove("MALLOC_ARENA_MAX");
+        }
         Process process = builder.redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile.toFile()))
                 .start();
@@ -83,6 +88,7 @@ public record NodeProcess(long pid, String id, String logFile) {
         return List.of(
                 "-XX:-UseSerialGC",
                 "-XX:+UseG1GC",
+                "-XX:TrimNativeHeapInterval=" + SHARED_TRIM_INTERVAL.toMillis(),
                 "-Xmx" + heapBytes / MEBIBYTE + "m",
                 "-Xms" + 2 * youngBytes / MEBIBYTE + "m",
                 "-Xmn" + youngBytes / MEBIBYTE + "m");
