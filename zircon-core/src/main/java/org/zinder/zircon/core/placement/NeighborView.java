@@ -159,6 +159,38 @@ public final class NeighborView {
         return new Placement(this, location, sortByDistance(location));
     }
 
+    long getSameColorNodes(int index) {
+        return nodesByColor[getColorIndex(index)];
+    }
+
+    /** This node's color, and those in which no unknown node is closer to {@code location} than the replica set. */
+    ColorSet getVisibleColors(long location, long replicaSet) {
+        int bits = ColorSet.of(self.color()).bits();
+        for (int colorIndex = 0; colorIndex < Color.COUNT; colorIndex++) {
+            long nodes = nodesByColor[colorIndex] & ~SELF;
+            if (smallNetwork
+                    || Long.bitCount(nodes) < 2 * RingView.NEIGHBORS_PER_COLOR_AND_SIDE
+                    || isVisible(nodes, location, replicaSet)) {
+                bits |= 1 << colorIndex;
+            }
+        }
+        return new ColorSet(bits);
+    }
+
+    /** Unknown nodes of a color lie between its farthest neighbors on the two sides. */
+    private boolean isVisible(long colorNodes, long location, long replicaSet) {
+        long clockwiseEnd = locations[NodeSets.getIndex(colorNodes, RingView.NEIGHBORS_PER_COLOR_AND_SIDE - 1)];
+        long counterclockwiseEnd = locations[NodeSets.getIndex(colorNodes, RingView.NEIGHBORS_PER_COLOR_AND_SIDE)];
+        long knownDistance = Math.min(
+                Locations.getDistance(location, clockwiseEnd), Locations.getDistance(location, counterclockwiseEnd));
+        for (long members = colorNodes & replicaSet; members != 0; members &= members - 1) {
+            if (Locations.getDistance(location, locations[Long.numberOfTrailingZeros(members)]) > knownDistance) {
+                return false;
+            }
+        }
+        return Arc.between(counterclockwiseEnd, clockwiseEnd).contains(location);
+    }
+
     int getColorIndex(int index) {
         int colorIndex = 0;
         while (!NodeSets.contains(nodesByColor[colorIndex], index)) {

@@ -23,8 +23,13 @@ public final class NodeSets {
 
     /** The index of a uniformly random member of a non-empty set. */
     public static int drawIndex(long nodes, RandomGenerator random) {
+        return getIndex(nodes, random.nextInt(Long.bitCount(nodes)));
+    }
+
+    /** The index of the member with {@code rank} lower indexes in the set. */
+    static int getIndex(long nodes, int rank) {
         long remaining = nodes;
-        for (int skipCount = random.nextInt(Long.bitCount(nodes)); skipCount > 0; skipCount--) {
+        for (int skipCount = rank; skipCount > 0; skipCount--) {
             remaining &= remaining - 1;
         }
         return Long.numberOfTrailingZeros(remaining);

@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.placement;
 
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
 
 /** The roles of the nodes of a view for one key. Sets of nodes are {@link NodeSets}. */
 public final class Placement {
@@ -8,6 +9,7 @@ public final class Placement {
     private static final int NEIGHBORHOOD_FACTOR = 2;
 
     private final NeighborView view;
+    private final long location;
     private final byte[] indexesByDistance;
     private final long neighborhood;
     private final long covering;
@@ -15,6 +17,7 @@ public final class Placement {
 
     Placement(NeighborView view, long location, byte[] indexesByDistance) {
         this.view = view;
+        this.location = location;
         this.indexesByDistance = indexesByDistance;
         int[] coveringCounts = new int[Color.COUNT];
         long neighborhoodNodes = 0;
@@ -50,23 +53,43 @@ public final class Placement {
      * colors fill in for one that is short of nodes. Copies outside the neighborhood or their node's range do not count.
      */
     public long selectRecipients(long holders, long excluded) {
-        long counted = holders & covering;
-        long candidates = covering & ~holders & ~excluded;
-        int[] copyCounts = new int[Color.COUNT];
-        NodeSets.forEach(counted, index -> copyCounts[view.getColorIndex(index)]++);
-        long recipients = 0;
-        for (int index : indexesByDistance) {
-            if (NodeSets.contains(candidates, index)
-                    && copyCounts[view.getColorIndex(index)]++ < view.getColorQuota()) {
-                recipients |= NodeSets.of(index);
+        long candidates = covering & ~excluded;
+        long selected = addClosest(holders & covering, candidates, view.getColorQuota(), Integer.MAX_VALUE);
+        return addClosest(selected, candidates, Integer.MAX_VALUE, view.getReplicaCount()) & ~holders;
+    }
+
+    /**
+     * As {@link #selectRecipients}, except that a surplus in other colors may substitute for one copy of each color.
+     * The node leaves a copy to another only if it sees that color's whole replica set, and so knows that one will pull.
+     */
+    public long selectRepairRecipients(long holders, long excluded) {
+        ColorSet visibleColors = view.getVisibleColors(location, replicaSet);
+        long candidates = covering & ~excluded & view.getNodes(visibleColors);
+        int quota = view.getColorQuota();
+        long selected = addClosest(holders & covering, candidates, Math.max(1, quota - 1), Integer.MAX_VALUE);
+        selected = addClosest(selected, candidates, quota, view.getReplicaCount());
+        if (visibleColors.equals(ColorSet.ALL)) {
+            selected = addClosest(selected, candidates, Integer.MAX_VALUE, view.getReplicaCount());
+        }
+        return selected & ~holders;
+    }
+
+    /** The visible copies, and one more for each color that has members of the replica set beyond the view. */
+    public int estimateCopyCount(long holders) {
+        return Long.bitCount(holders)
+                + Color.COUNT
+                - view.getVisibleColors(location, replicaSet).size();
+    }
+
+    private long addClosest(long nodes, long candidates, int colorLimit, int totalLimit) {
+        long selected = nodes;
+        for (int rank = 0; rank < indexesByDistance.length && Long.bitCount(selected) < totalLimit; rank++) {
+            int index = indexesByDistance[rank];
+            if (NodeSets.contains(candidates & ~selected, index)
+                    && Long.bitCount(selected & view.getSameColorNodes(index)) < colorLimit) {
+                selected |= NodeSets.of(index);
             }
         }
-        for (int index : indexesByDistance) {
-            if (Long.bitCount(counted | recipients) >= view.getReplicaCount()) {
-                break;
-            }
-            recipients |= candidates & NodeSets.of(index);
-        }
-        return recipients;
+        return selected;
     }
 }

@@ -72,10 +72,11 @@ public final class ViewTracker {
                 limitedRadii.remove(member.id());
                 if (!isDisplaced(member, neighbors)) {
                     lostColorBits |= ColorSet.of(member.color()).bits();
-                    recordLoss(member.id(), neighbors.size());
+                    lossNanosByNode.putLast(member.id(), scheduler.getNanoTime());
                 }
             }
         }
+        updateHold(neighbors, lostColorBits != 0);
         rebuildView(neighbors);
         return new ColorSet(lostColorBits);
     }
@@ -116,15 +117,21 @@ public final class ViewTracker {
         return Math.min(beforeCount, afterCount) >= RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
     }
 
-    /** Each node counts once, so one that reconnects repeatedly cannot simulate a mass loss. */
-    private void recordLoss(NodeId id, int neighborCount) {
+    /** A node that has reconnected is not lost, so replaced links and a flapping neighbor cause no hold. */
+    private void updateHold(List<Neighbor> neighbors, boolean neighborLost) {
+        if (lossNanosByNode.isEmpty()) {
+            return;
+        }
         long nowNanos = scheduler.getNanoTime();
         lossNanosByNode.values().removeIf(lossNanos -> nowNanos - lossNanos > LOSS_WINDOW_NANOS);
-        lossNanosByNode.putLast(id, nowNanos);
-        if (lossNanosByNode.size() > MAX_REMEMBERED_LOSS_COUNT) {
+        neighbors.forEach(
+                neighbor -> lossNanosByNode.remove(neighbor.getMember().id()));
+        while (lossNanosByNode.size() > MAX_REMEMBERED_LOSS_COUNT) {
             lossNanosByNode.pollFirstEntry();
         }
-        if (lossNanosByNode.size() >= Math.max(MIN_MASS_LOSS_COUNT, MASS_LOSS_SHARE * neighborCount)) {
+        if (lossNanosByNode.size() < MIN_MASS_LOSS_COUNT) {
+            holdUntilNanos = 0;
+        } else if (neighborLost && lossNanosByNode.size() >= MASS_LOSS_SHARE * neighbors.size()) {
             holdUntilNanos = nowNanos + MASS_LOSS_HOLD_NANOS;
         }
     }

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.zinder.zircon.core.message.StorageAnswer.Comparison;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.placement.NodeSets;
 
@@ -16,69 +19,107 @@ final class ArcSplitter {
 
     private final Arc arc;
     private final List<KeySummary> ownParts;
+    private final List<KeySummary> knownParts;
     private final Map<Integer, List<KeySummary>> partsByNode = new LinkedHashMap<>();
 
     /**
      * An arc to compare.
      *
      * @param groups the nodes to ask, as sets of nodes with equal summaries
+     * @param knownNodes the nodes that have exactly the own and the previously listed keys, and need not be asked
      * @param listable whether every node reported so few keys that it must answer with a list
      */
-    record Step(Arc arc, List<Long> groups, boolean listable) {}
+    record Step(Arc arc, List<Long> groups, long knownNodes, boolean listable) {
+        Step without(long nodes) {
+            List<Long> remainingGroups = groups.stream()
+                    .map(group -> group & ~nodes)
+                    .filter(group -> group != 0)
+                    .toList();
+            return new Step(arc, remainingGroups, knownNodes & ~nodes, listable);
+        }
 
-    ArcSplitter(Arc arc, List<KeySummary> ownParts) {
+        boolean isEmpty() {
+            return groups.isEmpty() && knownNodes == 0;
+        }
+
+        long getAskedNodes() {
+            return groups.stream().reduce(0L, (nodes, group) -> nodes | group);
+        }
+    }
+
+    /** {@code listedKeys} are the keys in {@code arc} that the previous reconciliation found missing. */
+    ArcSplitter(Arc arc, List<KeySummary> ownParts, List<ChunkKey> listedKeys, long knownNodes) {
         this.arc = arc;
         this.ownParts = ownParts;
+        List<KeySummary> listedParts = summarizeParts(arc, listedKeys);
+        this.knownParts = IntStream.range(0, Comparison.PART_COUNT)
+                .mapToObj(index -> KeySummary.sum(List.of(ownParts.get(index), listedParts.get(index))))
+                .toList();
+        NodeSets.forEach(knownNodes, index -> partsByNode.put(index, knownParts));
+    }
+
+    static List<KeySummary> summarizeParts(Arc arc, List<ChunkKey> keys) {
+        KeySummary.Accumulator accumulator = new KeySummary.Accumulator(arc, Comparison.PART_COUNT);
+        keys.forEach(accumulator::addKey);
+        return accumulator.getSummaries();
     }
 
     void addAnswer(int index, Comparison answer) {
         if (!answer.parts().isEmpty()) {
             partsByNode.put(index, answer.parts());
         } else if (!answer.keys().isEmpty()) {
-            KeySummary.Accumulator accumulator = new KeySummary.Accumulator(arc, Comparison.PART_COUNT);
-            answer.keys().forEach(accumulator::addKey);
-            partsByNode.put(index, accumulator.getSummaries());
+            partsByNode.put(index, summarizeParts(arc, answer.keys()));
         }
     }
 
-    /** Returns the steps in clockwise order. Adjacent parts that differ share a step while their keys fit one list. */
+    /** Returns the steps in clockwise order. Adjacent parts of one kind share a step while their keys fit one list. */
     List<Step> listSteps() {
         List<Step> steps = new ArrayList<>();
         int first = 0;
         while (first < Comparison.PART_COUNT) {
             int last = first;
-            if (!groupDifferingNodes(first, last).isEmpty()) {
+            Step firstPart = createStep(first, first);
+            if (!firstPart.isEmpty()) {
                 while (last + 1 < Comparison.PART_COUNT
                         && isListable(first, last + 1)
-                        && !groupDifferingNodes(last + 1, last + 1).isEmpty()) {
+                        && isMergeable(firstPart, createStep(last + 1, last + 1))) {
                     last++;
                 }
-                List<Long> groups = groupDifferingNodes(first, last);
-                steps.add(new Step(arc.getParts(first, last, Comparison.PART_COUNT), groups, isListable(first, last)));
+                steps.add(createStep(first, last));
             }
             first = last + 1;
         }
         return steps;
     }
 
-    private List<Long> groupDifferingNodes(int first, int last) {
-        KeySummary own = KeySummary.sum(ownParts.subList(first, last + 1));
+    /** Merging must not make a node list keys that are known, or make a known node differ. */
+    private static boolean isMergeable(Step first, Step second) {
+        return !second.isEmpty()
+                && first.groups().isEmpty() == second.groups().isEmpty()
+                && first.knownNodes() == second.knownNodes();
+    }
+
+    private Step createStep(int first, int last) {
         Map<KeySummary, Long> nodesBySummary = new LinkedHashMap<>();
-        partsByNode.forEach((index, parts) -> {
-            KeySummary summary = KeySummary.sum(parts.subList(first, last + 1));
-            if (summary.count() > 0 && !summary.equals(own)) {
-                nodesBySummary.merge(summary, NodeSets.of(index), (nodes, node) -> nodes | node);
-            }
-        });
-        return List.copyOf(nodesBySummary.values());
+        partsByNode.forEach((index, parts) ->
+                nodesBySummary.merge(sumParts(parts, first, last), NodeSets.of(index), (nodes, node) -> nodes | node));
+        nodesBySummary.remove(KeySummary.EMPTY);
+        nodesBySummary.remove(sumParts(ownParts, first, last));
+        long knownNodes = Objects.requireNonNullElse(nodesBySummary.remove(sumParts(knownParts, first, last)), 0L);
+        return new Step(
+                arc.getParts(first, last, Comparison.PART_COUNT),
+                List.copyOf(nodesBySummary.values()),
+                knownNodes,
+                isListable(first, last));
     }
 
     private boolean isListable(int first, int last) {
-        return fitsOneList(ownParts, first, last)
-                && partsByNode.values().stream().allMatch(parts -> fitsOneList(parts, first, last));
+        return sumParts(ownParts, first, last).count() <= MAX_LISTABLE_COUNT
+                && partsByNode.values().stream()
+                        .allMatch(parts -> sumParts(parts, first, last).count() <= MAX_LISTABLE_COUNT);
     }
 
-    private static boolean fitsOneList(List<KeySummary> parts, int first, int last) {
-        return KeySummary.sum(parts.subList(first, last + 1)).count() <= MAX_LISTABLE_COUNT;
+    private static KeySummary sumParts(List<KeySummary> parts, int first, int last) {
+        return KeySummary.sum(parts.subList(first, last + 1));
     }
 }

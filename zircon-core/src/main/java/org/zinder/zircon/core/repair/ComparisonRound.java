@@ -51,6 +51,9 @@ final class ComparisonRound {
                 askNode(index);
             }
         }
+        if (groups.isEmpty()) {
+            callback.accept(this);
+        }
     }
 
     /** Null if the node gave no valid answer. */

@@ -1,26 +1,27 @@
 package org.zinder.zircon.core.repair;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSets;
 
 /**
- * The locations of the keys that neighbors listed and this node lacks, with their holders. The node does not deny these
- * keys, and forwards a fetch to a holder.
+ * The keys that neighbors listed and this node lacks, with their holders. The node does not deny these keys, forwards a
+ * fetch to a holder, and does not download the same lists again in the next reconciliation.
  */
 final class ListedKeys {
-    /** 4 MiB, and twice the keys of a mean store. A node abstains on the part of its range that did not fit. */
-    private static final int MAX_KEY_COUNT = 262_144;
+    /** 7 MiB, and the keys of a mean store. A node abstains on the part of its range that did not fit. */
+    private static final int MAX_KEY_COUNT = 131_072;
 
-    private static final long[] EMPTY = new long[0];
+    private static final long[] NO_HOLDERS = new long[0];
 
     private final NeighborView view;
     private final long origin;
-    /** Clockwise offsets from {@link #origin}, biased so that the signed order is the clockwise order. */
-    private long[] offsets = EMPTY;
-
-    private long[] holderSets = EMPTY;
-    private int keyCount;
+    private final List<ChunkKey> keys = new ArrayList<>();
+    private long[] holderSets = NO_HOLDERS;
     private boolean truncated;
 
     ListedKeys(NeighborView view, long origin) {
@@ -28,18 +29,17 @@ final class ListedKeys {
         this.origin = origin;
     }
 
-    /** Keys are added in clockwise order. {@code holders} refers to this list's view. */
-    void addKey(long location, long holders) {
-        if (keyCount == MAX_KEY_COUNT) {
+    /** Keys are added clockwise from the origin. {@code holders} refers to this list's view. */
+    void addKey(ChunkKey key, long holders) {
+        if (keys.size() == MAX_KEY_COUNT) {
             truncated = true;
             return;
         }
-        if (keyCount == offsets.length) {
-            offsets = Arrays.copyOf(offsets, Math.max(8, 2 * keyCount));
-            holderSets = Arrays.copyOf(holderSets, offsets.length);
+        if (keys.size() == holderSets.length) {
+            holderSets = Arrays.copyOf(holderSets, Math.max(8, 2 * keys.size()));
         }
-        offsets[keyCount] = toOffset(location);
-        holderSets[keyCount++] = holders;
+        holderSets[keys.size()] = holders;
+        keys.add(key);
     }
 
     boolean isListed(long location) {
@@ -48,7 +48,7 @@ final class ListedKeys {
 
     /** Whether keys at {@code location} were dropped for lack of space. */
     boolean isTruncatedAt(long location) {
-        return truncated && toOffset(location) >= offsets[keyCount - 1];
+        return truncated && !isBefore(location, keys.getLast().getLocation());
     }
 
     /** The nodes of {@code currentView} that listed the key at {@code location}. */
@@ -64,11 +64,42 @@ final class ListedKeys {
         });
     }
 
-    private int findIndex(long location) {
-        return Arrays.binarySearch(offsets, 0, keyCount, toOffset(location));
+    /** The keys in {@code arc}, clockwise, that at least two nodes listed. One liar cannot have invented them. */
+    List<ChunkKey> listCorroboratedKeys(Arc arc) {
+        List<ChunkKey> corroborated = new ArrayList<>();
+        int firstIndex = findLowerBound(arc.start());
+        for (int step = 0; step < keys.size(); step++) {
+            int index = (firstIndex + step) % keys.size();
+            if (!arc.contains(keys.get(index).getLocation())) {
+                break;
+            }
+            if (Long.bitCount(holderSets[index]) > 1) {
+                corroborated.add(keys.get(index));
+            }
+        }
+        return corroborated;
     }
 
-    private long toOffset(long location) {
-        return location - origin + Long.MIN_VALUE;
+    private int findIndex(long location) {
+        int index = findLowerBound(location);
+        return index < keys.size() && keys.get(index).getLocation() == location ? index : -1;
+    }
+
+    private int findLowerBound(long location) {
+        int low = 0;
+        int high = keys.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (isBefore(keys.get(middle).getLocation(), location)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private boolean isBefore(long first, long second) {
+        return Long.compareUnsigned(first - origin, second - origin) < 0;
     }
 }

@@ -11,13 +11,15 @@ final class PullTask {
 
     final ChunkKey key;
     final int copyCount;
+    final boolean soleHolder;
     final long distance;
     /** The holders that have not failed yet, as nodes of the view of the reconciliation. */
     long sources;
 
-    PullTask(ChunkKey key, long holders, long distance) {
+    PullTask(ChunkKey key, long holders, int copyCount, long distance) {
         this.key = key;
-        this.copyCount = Long.bitCount(holders);
+        this.copyCount = copyCount;
+        this.soleHolder = Long.bitCount(holders) == 1;
         this.distance = distance;
         this.sources = holders;
     }

@@ -233,7 +233,7 @@ final class Puller {
             } else if (!(answer instanceof KeyState)) {
                 health.quarantine(source);
                 removeSource();
-            } else if (task.copyCount == 1 && health.recordFalseListing(source)) {
+            } else if (task.soleHolder && health.recordFalseListing(source)) {
                 removeSource();
             }
         }

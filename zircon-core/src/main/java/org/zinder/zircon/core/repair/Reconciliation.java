@@ -42,6 +42,7 @@ final class Reconciliation {
     private final RepairContext context;
     private final NeighborView view;
     private final Listener listener;
+    private final ListedKeys previousKeys;
     private final RepairPlan plan;
     private final Deque<ArcSplitter.Step> steps = new ArrayDeque<>();
     private final long[] chargedNanos = new long[Long.SIZE];
@@ -56,7 +57,8 @@ final class Reconciliation {
         void onReconciled(Reconciliation reconciliation);
     }
 
-    Reconciliation(RepairContext context, long excludedNodes, Listener listener) {
+    Reconciliation(RepairContext context, long excludedNodes, ListedKeys previousKeys, Listener listener) {
+        this.previousKeys = previousKeys;
         this.context = context;
         this.view = context.getView();
         this.listener = listener;
@@ -64,7 +66,7 @@ final class Reconciliation {
         this.plan = new RepairPlan(view, arc, context.policy(), excludedNodes);
         List<Long> groups = new ArrayList<>();
         NodeSets.forEach(view.getOtherNodes() & ~excludedNodes, index -> groups.add(NodeSets.of(index)));
-        steps.add(new ArcSplitter.Step(arc, groups, false));
+        steps.add(new ArcSplitter.Step(arc, groups, 0, false));
     }
 
     RepairPlan getPlan() {
@@ -83,13 +85,10 @@ final class Reconciliation {
     }
 
     void runNextStep() {
-        while (steps.pollFirst() instanceof ArcSplitter.Step step) {
-            List<Long> groups = step.groups().stream()
-                    .map(group -> group & ~failedNodes & ~exhaustedNodes)
-                    .filter(group -> group != 0)
-                    .toList();
-            if (!groups.isEmpty()) {
-                loadOwnKeys(new ArcSplitter.Step(step.arc(), groups, step.listable()));
+        while (steps.pollFirst() instanceof ArcSplitter.Step queued) {
+            ArcSplitter.Step step = queued.without(failedNodes | exhaustedNodes);
+            if (!step.isEmpty()) {
+                loadOwnKeys(step);
                 return;
             }
         }
@@ -139,20 +138,23 @@ final class Reconciliation {
 
     private void onComparedWithKeys(ArcSplitter.Step step, ComparisonRound round, List<ChunkKey> ownKeys) {
         if (selectSplittingNodes(step, round) != 0) {
-            KeySummary.Accumulator accumulator = new KeySummary.Accumulator(step.arc(), Comparison.PART_COUNT);
-            ownKeys.forEach(accumulator::addKey);
-            splitArc(step, round, accumulator.getSummaries());
+            splitArc(step, round, ArcSplitter.summarizeParts(step.arc(), ownKeys));
             return;
         }
         Set<ChunkKey> owned = new HashSet<>(ownKeys);
         Map<ChunkKey, long[]> holdersByKey = new LinkedHashMap<>();
-        forEachAnswer(step, round, (index, answer) -> {
-            for (ChunkKey key : answer.keys()) {
+        BiConsumer<List<ChunkKey>, Long> addHolders = (keys, holders) -> {
+            long nodes = holders;
+            for (ChunkKey key : keys) {
                 if (!owned.contains(key)) {
-                    holdersByKey.computeIfAbsent(key, _ -> new long[1])[0] |= NodeSets.of(index);
+                    holdersByKey.computeIfAbsent(key, _ -> new long[1])[0] |= nodes;
                 }
             }
-        });
+        };
+        forEachAnswer(step, round, (index, answer) -> addHolders.accept(answer.keys(), NodeSets.of(index)));
+        if (step.knownNodes() != 0) {
+            addHolders.accept(previousKeys.listCorroboratedKeys(step.arc()), step.knownNodes());
+        }
         List<Map.Entry<ChunkKey, long[]>> missing = new ArrayList<>(holdersByKey.entrySet());
         missing.sort(Comparator.comparingLong(
                 entry -> entry.getKey().getLocation() - step.arc().start() + Long.MIN_VALUE));
@@ -169,7 +171,8 @@ final class Reconciliation {
     }
 
     private void splitArc(ArcSplitter.Step step, ComparisonRound round, List<KeySummary> ownParts) {
-        ArcSplitter splitter = new ArcSplitter(step.arc(), ownParts);
+        ArcSplitter splitter =
+                new ArcSplitter(step.arc(), ownParts, previousKeys.listCorroboratedKeys(step.arc()), step.knownNodes());
         forEachAnswer(step, round, splitter::addAnswer);
         splitter.listSteps().reversed().forEach(steps::addFirst);
         runNextStep();
@@ -183,11 +186,7 @@ final class Reconciliation {
     }
 
     private long getActiveNodes(ArcSplitter.Step step) {
-        long nodes = 0;
-        for (long group : step.groups()) {
-            nodes |= group;
-        }
-        return nodes & ~failedNodes & ~exhaustedNodes;
+        return step.getAskedNodes() & ~failedNodes & ~exhaustedNodes;
     }
 
     private long selectSplittingNodes(ArcSplitter.Step step, ComparisonRound round) {

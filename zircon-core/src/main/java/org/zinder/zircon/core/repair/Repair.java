@@ -24,6 +24,8 @@ public final class Repair {
     private static final Duration SYNC_DELAY = Duration.ofMillis(500);
     /** The delay of any other reconciliation, which merges the changes of that time. */
     private static final Duration CHANGE_DELAY = Duration.ofSeconds(8);
+    /** The delay after a departure in another color, whose surplus copy this color may have relied on. */
+    private static final Duration OTHER_COLOR_DELAY = Duration.ofSeconds(90);
     /** Finds inserts by nodes that were not linked to this one yet when it synced. */
     private static final Duration FOLLOW_UP_DELAY = Duration.ofSeconds(20);
     /** For this long after syncing, the ring is still forming, and any new neighbor may bring unknown keys. */
@@ -144,6 +146,7 @@ public final class Repair {
         sync.onViewChanged();
         health.retainNeighbors(view.getNeighbors());
         long arrived = view.selectNodes(neighbor -> !previous.getNeighbors().contains(neighbor));
+        long departed = previous.selectNodes(neighbor -> !view.getNeighbors().contains(neighbor));
         advertiseRadius(arrived);
         if (context.views().getRemainingHoldNanos() > 0) {
             context.host().scheduler().schedule(context.views().getRemainingHoldNanos(), this::observeView);
@@ -153,11 +156,11 @@ public final class Repair {
             reconcileWithin(SYNC_DELAY);
         } else if ((arrived != 0 && context.getNanoTime() < formationEndNanos)
                 || (arrived & view.selectNodes(this::isRelevant)) != 0
-                || previous.selectNodes(neighbor ->
-                                isRelevant(neighbor) && !view.getNeighbors().contains(neighbor))
-                        != 0
+                || (departed & previous.selectNodes(this::isRelevant)) != 0
                 || view.getRadius(NeighborView.SELF_INDEX) != previous.getRadius(NeighborView.SELF_INDEX)) {
             reconcileWithin(CHANGE_DELAY);
+        } else if (departed != 0) {
+            reconcileWithin(OTHER_COLOR_DELAY);
         }
     }
 
@@ -170,7 +173,7 @@ public final class Repair {
         }
     }
 
-    /** Each color maintains its own copies, so changes in other colors matter only where colors fill in. */
+    /** Whether a change of {@code neighbor} is urgent. Other colors restore their own minimum of copies. */
     private boolean isRelevant(Neighbor neighbor) {
         NeighborView view = context.getView();
         return view.isSmallNetwork()
@@ -201,7 +204,8 @@ public final class Repair {
         reconciling = true;
         context.counters().increment(Counters.Event.RECONCILIATIONS);
         sync.onReconciliationStarted(ring.isSettled());
-        new Reconciliation(context, context.getView().selectNodes(health::isQuarantined), events).runNextStep();
+        new Reconciliation(context, context.getView().selectNodes(health::isQuarantined), sync.getListedKeys(), events)
+                .runNextStep();
     }
 
     private void onRangeAdjusted() {

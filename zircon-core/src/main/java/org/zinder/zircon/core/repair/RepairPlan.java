@@ -9,6 +9,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.Placement;
 
 /** The outcome of one reconciliation: the keys that this node lacks, and those of them that it should pull. */
 final class RepairPlan {
@@ -33,11 +34,17 @@ final class RepairPlan {
     /** Every node applies the same rule to the same holders, so no message is needed to select who pulls. */
     void addMissingKey(ChunkKey key, long holders) {
         long location = key.getLocation();
-        listedKeys.addKey(location, holders);
-        long recipients = view.getPlacement(location).selectRecipients(lazy ? holders : 0, excludedNodes);
+        listedKeys.addKey(key, holders);
+        Placement placement = view.getPlacement(location);
+        long recipients = lazy
+                ? placement.selectRepairRecipients(holders, excludedNodes)
+                : placement.selectRecipients(0, excludedNodes);
         if (NodeSets.contains(recipients, NeighborView.SELF_INDEX)) {
             tasks.add(new PullTask(
-                    key, holders, Locations.getDistance(view.getSelf().getLocation(), location)));
+                    key,
+                    holders,
+                    placement.estimateCopyCount(holders),
+                    Locations.getDistance(view.getSelf().getLocation(), location)));
             if (tasks.size() > MAX_TASK_COUNT) {
                 tasks.remove();
                 omittedTaskCount++;
