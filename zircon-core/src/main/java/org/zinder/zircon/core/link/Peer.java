@@ -18,6 +18,7 @@ import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
@@ -31,6 +32,11 @@ public final class Peer implements Neighbor, Link.Listener {
     private final Scheduler scheduler;
     private final Link link;
     private final Member member;
+
+    /** Copies of the member's fields. Scans over all peers read them, and would otherwise miss the cache twice more. */
+    private final long location;
+
+    private final Color color;
     private final boolean outbound;
     private final long openedAtNanos;
     private @Nullable PeerStatus status;
@@ -41,6 +47,8 @@ public final class Peer implements Neighbor, Link.Listener {
     private int privateHoldCount;
     private int servedRequestCount;
     private long lastReceivedAtNanos;
+    private @Nullable Contact contact;
+    private boolean hasRingPosition;
     private boolean suspected;
     private boolean closed;
 
@@ -49,6 +57,8 @@ public final class Peer implements Neighbor, Link.Listener {
         this.scheduler = scheduler;
         this.link = link;
         this.member = link.getRemoteMember();
+        this.location = member.getLocation();
+        this.color = member.color();
         this.outbound = outbound;
         this.openedAtNanos = scheduler.getNanoTime();
     }
@@ -73,6 +83,19 @@ public final class Peer implements Neighbor, Link.Listener {
         return suspected;
     }
 
+    public long getLocation() {
+        return location;
+    }
+
+    public Color getColor() {
+        return color;
+    }
+
+    /** An upper bound of the number of tunnel hops on this link. */
+    public int getPrivateHoldCount() {
+        return privateHoldCount;
+    }
+
     public boolean isClosed() {
         return closed;
     }
@@ -88,7 +111,7 @@ public final class Peer implements Neighbor, Link.Listener {
 
     /** Whether the link is open and the peer has a ring position. */
     public boolean isOnRing() {
-        return !closed && status != null && status.reachability() != Reachability.NONE && member.role() != Role.READER;
+        return !closed && hasRingPosition;
     }
 
     /** Whether either end keeps this link for greedy routing. */
@@ -101,9 +124,12 @@ public final class Peer implements Neighbor, Link.Listener {
     }
 
     public Contact getContact() {
-        boolean needsHolePunch = status == null || status.reachability() != Reachability.DIRECT;
-        return new Contact(
-                member.id(), member.color(), link.getRemoteAddress(), getUplinkBytesPerSecond(), needsHolePunch);
+        if (contact == null) {
+            boolean needsHolePunch = status == null || status.reachability() != Reachability.DIRECT;
+            contact =
+                    new Contact(member.id(), color, link.getRemoteAddress(), getUplinkBytesPerSecond(), needsHolePunch);
+        }
+        return contact;
     }
 
     public long getQueuedBytes() {
@@ -190,6 +216,8 @@ public final class Peer implements Neighbor, Link.Listener {
             case PeerStatus received -> {
                 boolean first = status == null;
                 status = received;
+                contact = null;
+                hasRingPosition = received.reachability() != Reachability.NONE && member.role() != Role.READER;
                 table.handleStatus(this, received, first);
             }
             default -> table.handleMessage(this, message);

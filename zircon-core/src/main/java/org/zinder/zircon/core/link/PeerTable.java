@@ -42,6 +42,10 @@ public final class PeerTable {
     private final Map<Peer, Cancellable> lingerTimers = new HashMap<>(4);
     private final RoutingTable routingTable = new RoutingTable();
     private Reachability reachability = Reachability.NONE;
+
+    /** The result of the last vote if nobody has dissented since. Every lookup answer needs it. */
+    private @Nullable InetSocketAddress unanimousAddress;
+
     private int networkSize;
     private int networkSizePeak;
     private long inviteConflictUntilNanos;
@@ -97,14 +101,20 @@ public final class PeerTable {
 
     /** The address that most volunteers see, so that one liar cannot change it. Null without a link to one. */
     public @Nullable InetSocketAddress findPublicAddress() {
+        if (unanimousAddress != null && !volunteersById.isEmpty()) {
+            return unanimousAddress;
+        }
         InetSocketAddress majority = null;
         int lead = 0;
+        int voteCount = 0;
         for (Peer peer : peers) {
             if (peer.getMember().role() != Role.READER && peer.getStatus() instanceof PeerStatus status) {
                 majority = lead == 0 ? status.observedAddress() : majority;
                 lead += status.observedAddress().equals(majority) ? 1 : -1;
+                voteCount++;
             }
         }
+        unanimousAddress = lead == voteCount ? majority : null;
         return majority;
     }
 
@@ -142,6 +152,9 @@ public final class PeerTable {
     }
 
     void handleStatus(Peer peer, PeerStatus status, boolean first) {
+        if (!status.observedAddress().equals(unanimousAddress)) {
+            unanimousAddress = null;
+        }
         Member member = peer.getMember();
         if (member.role() != Role.READER && member.id().equals(self.id())) {
             // The linger timer closes this link, after the other end has received this node's status too.

@@ -33,7 +33,7 @@ public final class RoutingTable {
     }
 
     void update(Peer peer) {
-        long location = peer.getMember().getLocation();
+        long location = peer.getLocation();
         int index = findInsertionIndex(location);
         boolean occupied = index < peers.length && locations[index] == location;
         if (peer.isRoutable() && !occupied) {

@@ -12,7 +12,6 @@ import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Locations;
-import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
@@ -108,9 +107,8 @@ final class NetworkSize {
         double spanSum = 0;
         for (Color color : Color.ALL) {
             long[] locations = neighbors.stream()
-                    .map(Peer::getMember)
-                    .filter(member -> member.color() == color)
-                    .mapToLong(Member::getLocation)
+                    .filter(peer -> peer.getColor() == color)
+                    .mapToLong(Peer::getLocation)
                     .toArray();
             if (locations.length < 2 * DENSITY_RANK) {
                 return neighbors.size() + 1;

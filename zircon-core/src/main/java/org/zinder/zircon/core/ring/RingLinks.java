@@ -120,7 +120,7 @@ final class RingLinks {
         if (!candidates.isEmpty()) {
             candidates.putAll(dialedContacts);
             neighbors.forEach(peer -> candidates.put(peer.getMember().id(), peer.getContact()));
-            RingSlots.selectNearest(location, List.copyOf(candidates.values()), RingLinks::toMember)
+            RingSlots.selectNearest(location, List.copyOf(candidates.values()), Contact::getLocation, Contact::color)
                     .forEach(this::dialNeighbor);
         }
         if (joining) {
@@ -163,7 +163,7 @@ final class RingLinks {
         List<Peer> ringPeers = peers.getPeers().stream()
                 .filter(peer -> joined && peers.isOnRing() && peer.isOnRing())
                 .toList();
-        neighbors = List.copyOf(RingSlots.selectNearest(location, ringPeers, Peer::getMember));
+        neighbors = List.copyOf(RingSlots.selectNearest(location, ringPeers, Peer::getLocation, Peer::getColor));
         joined &= !neighbors.isEmpty();
         for (Peer peer : neighbors) {
             if (!previous.contains(peer)) {

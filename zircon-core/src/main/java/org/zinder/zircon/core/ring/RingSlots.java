@@ -3,6 +3,7 @@ package org.zinder.zircon.core.ring;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Member;
@@ -12,17 +13,17 @@ final class RingSlots {
     private RingSlots() {}
 
     /** Returns the members of {@code nodes} that occupy a slot, in clockwise order from {@code origin}. */
-    static <T> List<T> selectNearest(long origin, List<T> nodes, Function<T, Member> memberGetter) {
+    static <T> List<T> selectNearest(
+            long origin, List<T> nodes, ToLongFunction<T> locationGetter, Function<T, Color> colorGetter) {
         List<T> clockwise = new ArrayList<>(nodes);
         clockwise.sort((first, second) -> Long.compareUnsigned(
-                memberGetter.apply(first).getLocation() - origin,
-                memberGetter.apply(second).getLocation() - origin));
+                locationGetter.applyAsLong(first) - origin, locationGetter.applyAsLong(second) - origin));
         int[] totalByColor = new int[Color.COUNT];
-        clockwise.forEach(node -> totalByColor[memberGetter.apply(node).color().getIndex()]++);
+        clockwise.forEach(node -> totalByColor[colorGetter.apply(node).getIndex()]++);
         int[] seenByColor = new int[Color.COUNT];
         List<T> nearest = new ArrayList<>();
         for (T node : clockwise) {
-            int color = memberGetter.apply(node).color().getIndex();
+            int color = colorGetter.apply(node).getIndex();
             int rank = seenByColor[color]++;
             if (Math.min(rank, totalByColor[color] - 1 - rank) < RingView.NEIGHBORS_PER_COLOR_AND_SIDE) {
                 nearest.add(node);
@@ -36,9 +37,8 @@ final class RingSlots {
         int beforeCount = 0;
         int afterCount = 0;
         for (Peer neighbor : neighbors) {
-            Member member = neighbor.getMember();
-            if (member.color() == candidate.color()) {
-                int order = Long.compareUnsigned(member.getLocation() - origin, candidate.getLocation() - origin);
+            if (neighbor.getColor() == candidate.color()) {
+                int order = Long.compareUnsigned(neighbor.getLocation() - origin, candidate.getLocation() - origin);
                 beforeCount += order < 0 ? 1 : 0;
                 afterCount += order > 0 ? 1 : 0;
             }

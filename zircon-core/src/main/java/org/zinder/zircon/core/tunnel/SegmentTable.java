@@ -57,10 +57,12 @@ final class SegmentTable {
         return segments.size();
     }
 
-    int countInboundSegments(Peer peer) {
-        return (int) segments.keySet().stream()
-                .filter(key -> key.peer() == peer && !key.towardExit())
-                .count();
+    boolean hasFewerInboundSegments(Peer peer, int limit) {
+        return peer.getPrivateHoldCount() < limit
+                || segments.keySet().stream()
+                                .filter(key -> key.peer() == peer && !key.towardExit())
+                                .count()
+                        < limit;
     }
 
     boolean hasInboundSegment(Peer peer, int tunnelId) {
@@ -110,6 +112,9 @@ final class SegmentTable {
     }
 
     void handleLinkClosed(Peer peer) {
+        if (peer.getPrivateHoldCount() == 0) {
+            return;
+        }
         segments.values().stream()
                 .filter(segment -> segment.getKey().peer() == peer)
                 .toList()

@@ -146,7 +146,7 @@ public final class Tunnels {
                 && query.handshakeOffer().getSizeBytes() <= MAX_OFFER_BYTES
                 && !segmentTable.hasInboundSegment(sender, tunnelId)
                 && segmentTable.countSegments() < MAX_SEGMENT_COUNT
-                && segmentTable.countInboundSegments(sender) < MAX_INBOUND_SEGMENTS_PER_PEER
+                && segmentTable.hasFewerInboundSegments(sender, MAX_INBOUND_SEGMENTS_PER_PEER)
                 && admissionBudget.tryAcquire();
     }
 

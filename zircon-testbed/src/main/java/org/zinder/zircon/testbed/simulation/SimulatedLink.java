@@ -33,6 +33,7 @@ final class SimulatedLink implements Link {
 
     int queuedBytes;
 
+    private final InetSocketAddress remoteAddress;
     private final int roundTripNanos;
     private final float lossRate;
     private final byte remoteShardIndex;
@@ -53,6 +54,7 @@ final class SimulatedLink implements Link {
     private SimulatedLink(NodeProcess process, SimulatedNode remoteNode) {
         this.process = process;
         this.remoteNode = remoteNode;
+        this.remoteAddress = remoteNode.getAddressSeenBy(process.node);
         this.roundTripNanos = (int) process.node.network.getRoundTripNanos(process.node, remoteNode);
         this.lossRate = (float) remoteNode.getConditions().lossRate();
         this.remoteShardIndex = (byte) remoteNode.shard.events.getIndex();
@@ -75,7 +77,7 @@ final class SimulatedLink implements Link {
 
     @Override
     public InetSocketAddress getRemoteAddress() {
-        return remoteNode.getAddressSeenBy(process.node);
+        return remoteAddress;
     }
 
     @Override
