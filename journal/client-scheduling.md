@@ -37,3 +37,19 @@ s, and the tails that remained were 0.3 to 0.5 s.
 
 With the simulator's first limit of 1 MiB per link, relays dropped frames of a 2.9 MB window and 2 of 10 videos failed.
 The transport's limit per tunnel has to stay above the client's largest window.
+
+## Inserts collapsed under overload
+
+The first preload of 100 real nodes moved 0.4 MB/s and coordinated 11,685 inserts for about 2,500 chunks. The simulator
+reproduced it. An insert costs its coordinator 11 uploads, so its uplink queue grew to seconds; the previous hop and the
+client both took that delay for loss and sent the chunk again, and each duplicate cost 11 more uploads.
+
+Four changes went in together and were not measured apart: a coordinator runs 6 inserts at a time and queues the rest,
+a hop waits 8 s instead of 1.5 s before it reroutes an insert, the client's insert timers are four times longer, and the
+first insert window is 6 instead of 20.
+
+| Simulated load | Before | After |
+|---|---|---|
+| 100 nodes, one publisher, 3,000 chunks (39.3 s at the uplink's rate) | 44.8 s | 45.0 s |
+| 100 nodes, 20 publishers, a document each | 46.0 s, 173 failed, 10,639 coordinated | 25.1 s, none failed, 4,572 coordinated |
+| 16 nodes, 5 publishers, a document each | 62.2 s, 500 of 1,140 failed | 27.3 s, none failed |

@@ -30,6 +30,9 @@ final class Task implements Cancellable {
 
     private static final long FIRST_RETRY_DELAY_NANOS = 25_000_000;
 
+    /** An insert costs k uploads and is slow only under overload, so all its delays and timeouts are this much longer. */
+    private static final int INSERT_DELAY_FACTOR = 4;
+
     /** A bulk task fails this long after its first attempt. */
     private static final long BULK_TIMEOUT_NANOS = 30_000_000_000L;
 
@@ -127,7 +130,7 @@ final class Task implements Cancellable {
 
     void sendThrough(Tunnel tunnel) {
         queued = false;
-        deadlineNanos = Math.min(deadlineNanos, scheduler.getNanoTime() + BULK_TIMEOUT_NANOS);
+        deadlineNanos = Math.min(deadlineNanos, scheduler.getNanoTime() + BULK_TIMEOUT_NANOS * getDelayFactor());
         Attempt attempt = tunnel.submit(this, selectColors(tunnel), getWindow(tunnel));
         attempts.add(attempt);
         openAttempts.add(attempt);
@@ -140,8 +143,8 @@ final class Task implements Cancellable {
             finish(answer, attempt.allowedColors);
         } else if (attempts.size() < MAX_ATTEMPTS) {
             // A broken tunnel says nothing about the key's neighborhood, so that retry is immediate.
-            retryAtNanos =
-                    scheduler.getNanoTime() + (attempt.received ? FIRST_RETRY_DELAY_NANOS << attempts.size() : 0);
+            retryAtNanos = scheduler.getNanoTime()
+                    + (attempt.received ? (FIRST_RETRY_DELAY_NANOS << attempts.size()) * getDelayFactor() : 0);
             scheduleTimers();
         } else if (openAttempts.isEmpty()) {
             fail();
@@ -174,6 +177,10 @@ final class Task implements Cancellable {
             }
         }
         return false;
+    }
+
+    private int getDelayFactor() {
+        return plan.operation() instanceof Operation.Insert ? INSERT_DELAY_FACTOR : 1;
     }
 
     private ColorSet selectColors(Tunnel tunnel) {
@@ -230,7 +237,7 @@ final class Task implements Cancellable {
         }
         Window window = latest.window == null ? tunnel.fetchWindow : latest.window;
         long expectedNanos = Math.max(tunnel.getTargetLatencyNanos(window), window.getRecentLatencyNanos() * 5 / 4);
-        return latest.sentAtNanos + (expectedNanos + BULK_HEDGE_SLACK_NANOS) * attempts.size();
+        return latest.sentAtNanos + (expectedNanos + BULK_HEDGE_SLACK_NANOS) * attempts.size() * getDelayFactor();
     }
 
     private void finish(Answer answer, ColorSet colors) {

@@ -27,9 +27,9 @@ final class Tunnel implements Channel.Listener {
     private static final long FETCH_TARGET_NANOS = 900_000_000;
 
     /** An insert also waits for the replica set. */
-    private static final long INSERT_TARGET_NANOS = 1_800_000_000;
+    private static final long INSERT_TARGET_NANOS = 1_500_000_000;
 
-    private static final double INITIAL_INSERT_WINDOW = 20;
+    private static final double INITIAL_INSERT_WINDOW = 6;
 
     final Window fetchWindow;
     final Window insertWindow = new Window(INITIAL_INSERT_WINDOW);

@@ -5,7 +5,7 @@ package org.zinder.zircon.core.client;
  * when they queue, so it follows the slowest link of the tunnel, the reader's downlink included.
  */
 final class Window {
-    private static final double MIN_SIZE = 2;
+    private static final double MIN_SIZE = 1;
 
     /** A relay buffers at most this many chunks for one tunnel. */
     private static final double MAX_SIZE = 88;

@@ -28,10 +28,10 @@ final class Forwarder {
     private static final int REROUTE_BURST = 100;
     private static final int REROUTES_PER_SECOND = 10;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
-    private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Inserts wait behind fetches on the uplink, and need loss recovery before the peer can acknowledge them. */
-    private static final long INSERT_TRANSFER_NANOS = 1_500_000_000;
+    /** Inserts wait behind other traffic on this node's uplink, and each rerouted one costs k more copies. */
+    private static final long INSERT_TRANSFER_NANOS = 8_000_000_000L;
 
     private final NextHopSelector selector;
     private final Counters counters;

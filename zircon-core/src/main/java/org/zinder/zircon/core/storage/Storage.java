@@ -1,6 +1,8 @@
 package org.zinder.zircon.core.storage;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.ChunkStore;
@@ -33,8 +35,11 @@ import org.zinder.zircon.core.support.Counters;
 
 /** The entry point of the storage protocols. */
 public final class Storage {
-    /** Each open insert holds a chunk, and queues k - 1 copies of it on the uplink. More are refused at once. */
-    private static final int MAX_OPEN_INSERTS = 32;
+    /** Each open insert queues k - 1 copies on the uplink, so further ones wait their turn, holding one chunk each. */
+    private static final int MAX_OPEN_INSERTS = 6;
+
+    /** More are refused at once. */
+    private static final int MAX_WAITING_INSERTS = 48;
 
     private final Host host;
     private final Counters counters;
@@ -43,6 +48,7 @@ public final class Storage {
     private final Uploader uploader;
     private final QueryHandler handler;
     private final NeighborClient client = this::request;
+    private final Deque<Runnable> waitingInserts = new ArrayDeque<>(0);
     private int openInsertCount;
 
     public Storage(Host host, NodeSettings settings, RingView ring, OperationRouter router, Counters counters) {
@@ -124,15 +130,29 @@ public final class Storage {
 
     private void insertChunk(StampedChunk stampedChunk, Consumer<Answer> callback) {
         ChunkKey key = stampedChunk.getKey();
-        if (openInsertCount >= MAX_OPEN_INSERTS || !isResponsibleFor(key) || !handler.verifyStamp(stampedChunk)) {
+        if (waitingInserts.size() >= MAX_WAITING_INSERTS
+                || !isResponsibleFor(key)
+                || !handler.verifyStamp(stampedChunk)) {
             callback.accept(FetchResult.RETRY_LATER);
             return;
         }
+        waitingInserts.addLast(() -> startInsert(stampedChunk, callback));
+        startWaitingInserts();
+    }
+
+    private void startWaitingInserts() {
+        while (openInsertCount < MAX_OPEN_INSERTS && !waitingInserts.isEmpty()) {
+            waitingInserts.removeFirst().run();
+        }
+    }
+
+    private void startInsert(StampedChunk stampedChunk, Consumer<Answer> callback) {
         counters.increment(Counters.Event.COORDINATED_INSERTS);
         openInsertCount++;
         new InsertCoordinator(host.scheduler(), client, views.getView(), stampedChunk, count -> {
                     openInsertCount--;
-                    callback.accept(createCountAnswer(key, count));
+                    callback.accept(createCountAnswer(stampedChunk.getKey(), count));
+                    startWaitingInserts();
                 })
                 .start();
     }
