@@ -37,7 +37,7 @@ final class StatusText {
             StorageStatus storage = report.storage();
             lines.add(formatRow(
                     "Storage",
-                    "%s of %s, %,d chunks, %,d awaiting repair",
+                    "%s of %s for chunks; %,d stored, %,d awaiting repair",
                     formatBytes(storage.usedBytes()),
                     formatBytes(storage.capacityBytes()),
                     storage.chunkCount(),

@@ -128,7 +128,8 @@ class NodeCommandsTest {
             }
             runNode().assertFailure(1, "locked");
             assertThat(runCommand("status", "--data-dir", dataDirectory).stdout())
-                    .contains("not ready, volunteer", "of 50.0 MB");
+                    .contains("not ready, volunteer")
+                    .containsPattern("0 B of 4\\d\\.\\d MB for chunks");
             assertThat(runCommand("status", "--json", "--data-dir", dataDirectory)
                             .stdout())
                     .contains("\"ready\":false");

@@ -66,11 +66,13 @@ enum Diagnosis {
         boolean isSettled = hasLinks && !isNew;
         boolean donatesDisk = status.role() != Role.READER;
         boolean isReachable = status.reachability() != Reachability.NONE;
+        // The size estimate lags behind the links while a network grows.
+        int knownSize = Math.max(status.networkSize(), status.links().ring() + 1);
         return switch (this) {
             case INVITE_CONFLICT -> status.inviteConflict();
             case NO_PEERS -> !hasLinks && !isNew;
             case CUT_OFF -> isSettled && !status.networkIntact() && status.networkSize() > 0;
-            case NETWORK_TOO_SMALL -> isSettled && status.networkSize() > 0 && status.networkSize() < MIN_NETWORK_SIZE;
+            case NETWORK_TOO_SMALL -> isSettled && status.networkSize() > 0 && knownSize < MIN_NETWORK_SIZE;
             case NOT_REACHABLE -> isSettled && donatesDisk && !isReachable;
             case DISK_FULL -> donatesDisk && status.storage().full();
             case JOINING -> isNew && !status.ready();
