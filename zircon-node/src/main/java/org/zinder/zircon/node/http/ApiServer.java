@@ -70,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
         router.addPrefixRoute(GET, "/v1/uploads/", Access.FULL, files::getUploadProgress);
         router.addPrefixRoute(GET, "/v1/files/", Access.READ, guard.wrapPrefixHandler(files::getFile));
         router.addPrefixRoute(GET, "/v1/checks/", Access.READ, guard.wrapPrefixHandler(files::checkFile));
-        var tickets = new TicketEndpoints(service, files);
+        var tickets = new TicketEndpoints(service);
         router.addRoute(POST, "/v1/tickets", Access.READ, guard.wrapHandler(tickets::createTicket));
         router.addPrefixRoute(GET, "/v1/tickets/", Access.READ, tickets::getProgress);
         router.addPrefixRoute(

@@ -4,7 +4,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -50,28 +49,27 @@ final class FileEndpoints {
                 files.getUploadProgress(uploadId).orElseThrow(() -> Problem.notFound("no running upload has this id")));
     }
 
-    /** {@code GET /v1/files/{id}[/path]}. */
+    /** {@code GET /v1/files/{id}[/path]}. With {@code raw=true}, a directory is the whole packed collection. */
     void getFile(Exchange exchange, String idAndPath) throws IOException {
-        boolean raw = "true".equals(exchange.getTarget().getParameter("raw"));
-        sendTarget(exchange, Resource.parseTarget(idAndPath), raw, _ -> {});
-    }
-
-    /** Sends a file's bytes or a directory's listing. With {@code raw}, a directory is the whole packed collection. */
-    void sendTarget(Exchange exchange, LinkTarget target, boolean raw, LongConsumer onBytesSent) throws IOException {
+        LinkTarget target = Resource.parseTarget(idAndPath);
         try (Publication publication = files.open(target.link())) {
             Resource resource = Resource.resolveTarget(publication, target);
-            if (raw || !resource.directory()) {
-                new FileResponse(exchange, publication, resource, onBytesSent).send();
-                return;
+            if (resource.directory() && !"true".equals(exchange.getTarget().getParameter("raw"))) {
+                sendListing(exchange, publication, resource);
+            } else {
+                new FileResponse(exchange, publication, resource, _ -> {}).send();
             }
-            JsonLines lines = new JsonLines(exchange);
-            if (!exchange.isHead()) {
-                publication.forEachEntry(
-                        EntryPaths.toPrefix(target.path()),
-                        entry -> lines.writeLine(new EntryLine(entry.path(), entry.sizeBytes())));
-            }
-            lines.flush();
         }
+    }
+
+    static void sendListing(Exchange exchange, Publication publication, Resource directory) throws IOException {
+        JsonLines lines = new JsonLines(exchange);
+        if (!exchange.isHead()) {
+            publication.forEachEntry(
+                    EntryPaths.toPrefix(directory.target().path()),
+                    entry -> lines.writeLine(new EntryLine(entry.path(), entry.sizeBytes())));
+        }
+        lines.flush();
     }
 
     /** {@code GET /v1/checks/{id}[/path]}. */

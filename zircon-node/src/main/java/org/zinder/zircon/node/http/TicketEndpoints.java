@@ -30,11 +30,10 @@ final class TicketEndpoints {
     private static final Duration PUBLICATION_IDLE_TIMEOUT = Duration.ofSeconds(10);
 
     private final FileService files;
-    private final FileEndpoints fileEndpoints;
     private final TokenTable<Ticket> tickets = new TokenTable<>(MAX_TICKET_COUNT, IDLE_TIMEOUT, System::nanoTime);
     private final Semaphore openPublications = new Semaphore(MAX_OPEN_PUBLICATION_COUNT);
 
-    private record Ticket(LinkTarget target, AtomicLong sentBytes, AtomicBoolean recentlyUsed) {
+    private record Ticket(Resource resource, AtomicLong sentBytes, AtomicBoolean recentlyUsed) {
         void addSentBytes(long count) {
             sentBytes.addAndGet(count);
             recentlyUsed.set(true);
@@ -58,9 +57,8 @@ final class TicketEndpoints {
 
     record ProgressResponse(long sentBytes) {}
 
-    TicketEndpoints(FileService files, FileEndpoints fileEndpoints) {
+    TicketEndpoints(FileService files) {
         this.files = files;
-        this.fileEndpoints = fileEndpoints;
     }
 
     /** {@code POST /v1/tickets}. */
@@ -71,7 +69,7 @@ final class TicketEndpoints {
                 Objects.requireNonNullElse(request.path(), ""));
         try (Publication publication = files.open(target.link())) {
             Resource resource = Resource.resolveTarget(publication, target);
-            Ticket ticket = new Ticket(resource.target(), new AtomicLong(), new AtomicBoolean());
+            Ticket ticket = new Ticket(resource, new AtomicLong(), new AtomicBoolean());
             keepPublicationOpen(ticket);
             exchange.sendJson(HttpResponseStatus.CREATED, createResponse(tickets.issueToken(ticket), resource));
         }
@@ -88,8 +86,18 @@ final class TicketEndpoints {
     void getFile(Exchange exchange, String tokenAndPath) throws IOException {
         String[] parts = tokenAndPath.split("/", 2);
         Ticket ticket = useTicket(parts[0]);
-        LinkTarget target = Resource.appendPath(ticket.target(), parts.length == 2 ? parts[1] : "");
-        fileEndpoints.sendTarget(exchange, target, false, ticket::addSentBytes);
+        LinkTarget base = ticket.resource().target();
+        try (Publication publication = files.open(base.link())) {
+            // Resolving a path fetches a page of the listing, which would delay every seek in a collection's video.
+            Resource resource = parts.length == 1
+                    ? ticket.resource()
+                    : Resource.resolveTarget(publication, Resource.appendPath(base, parts[1]));
+            if (resource.directory()) {
+                FileEndpoints.sendListing(exchange, publication, resource);
+            } else {
+                new FileResponse(exchange, publication, resource, ticket::addSentBytes).send();
+            }
+        }
     }
 
     void revokeTickets() {
@@ -107,7 +115,7 @@ final class TicketEndpoints {
 
     /** Open publications of one link share its manifest, so the first read and each seek skip one or two fetches. */
     private void keepPublicationOpen(Ticket ticket) throws IOException {
-        Publication publication = files.open(ticket.target().link());
+        Publication publication = files.open(ticket.resource().target().link());
         if (!openPublications.tryAcquire()) {
             publication.close();
             return;
