@@ -8,20 +8,40 @@ import org.zinder.zircon.core.client.ChunkSession.Urgency;
 
 /**
  * The stripes of one transfer that are in flight. Parity costs the reader's downlink, so the window requests it only
- * where a slow chunk would delay the transfer: at its end, and for a stripe that later ones have overtaken.
+ * where a slow chunk would delay the transfer: at its start and end, and for a stripe that later ones have overtaken.
  */
 public final class StripeWindow {
-    /** About 10 MB, which is what the path holds in a second at 80 Mbit/s. */
-    public static final int MAX_STRIPE_COUNT = 5;
+    /** 25 MB: the path holds 10 MB, and the rest keeps it full while the oldest stripe waits for a slow chunk. */
+    public static final int MAX_STRIPE_COUNT = 12;
+
+    /** The first megabyte, which a player needs before it starts. */
+    private static final int SLOW_START_CHUNK_COUNT = 32;
 
     /** Tunnels differ in latency, so it is normal that the very next stripe completes first. */
     private static final int LATE_DISTANCE = 2;
 
     private final ChunkSession session;
     private final List<StripeFetch> fetches = new ArrayList<>();
+    private boolean inSlowStart;
+    private int slowStartChunkCount;
 
+    /** A window for a transfer that fits in it. */
     public StripeWindow(ChunkSession session) {
+        this(session, 0);
+    }
+
+    /**
+     * A window for a transfer of {@code blockCount} data chunks. If they exceed the window, read-ahead starts only after
+     * the first megabyte, which would otherwise wait in the queues that the read-ahead builds.
+     */
+    public StripeWindow(ChunkSession session, long blockCount) {
         this.session = session;
+        inSlowStart = blockCount > MAX_STRIPE_COUNT * Stripe.MAX_DATA_COUNT;
+    }
+
+    /** Whether another stripe may be added now. */
+    public boolean hasCapacity() {
+        return inSlowStart ? slowStartChunkCount < SLOW_START_CHUNK_COUNT : fetches.size() < MAX_STRIPE_COUNT;
     }
 
     /**
@@ -35,12 +55,17 @@ public final class StripeWindow {
         markEnd();
     }
 
-    /** Requests a range of the next stripe. The caller limits the number of stripes. */
+    /** Requests a range of the next stripe. */
     public void addStripe(Stripe stripe, int fromIndex, int toIndex, Urgency urgency, Runnable onFinished) {
         fetches.add(new StripeFetch(session, stripe, fromIndex, toIndex, urgency, () -> {
+            endSlowStartIfDrained();
             requestParityOfLateStripes();
             onFinished.run();
         }));
+        if (inSlowStart) {
+            slowStartChunkCount += toIndex - fromIndex;
+            fetches.getLast().requestParity();
+        }
     }
 
     /**
@@ -66,6 +91,10 @@ public final class StripeWindow {
     public void cancel() {
         fetches.forEach(StripeFetch::cancel);
         fetches.clear();
+    }
+
+    private void endSlowStartIfDrained() {
+        inSlowStart &= fetches.stream().anyMatch(fetch -> fetch.getState() == StripeFetch.State.PENDING);
     }
 
     private void requestParityOfLateStripes() {

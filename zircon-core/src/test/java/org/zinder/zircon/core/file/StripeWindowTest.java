@@ -47,6 +47,19 @@ class StripeWindowTest {
     }
 
     @Test
+    void longTransferReadsAheadOnlyAfterItsFirstMegabyte() {
+        StripeWindow videoWindow = new StripeWindow(session, 10_000);
+        List<Stripe> stripes = createStripes(2);
+        videoWindow.addStripe(stripes.get(0), 54, 64, ChunkSession.Urgency.BULK, () -> {});
+        assertThat(videoWindow.hasCapacity()).isTrue();
+        videoWindow.addStripe(stripes.get(1), 0, 64, ChunkSession.Urgency.BULK, () -> {});
+        deliverChunks(SIZE + 4, 2 * SIZE);
+        assertThat(videoWindow.hasCapacity()).isFalse();
+        deliverChunks(54, 64);
+        assertThat(videoWindow.hasCapacity()).isTrue();
+    }
+
+    @Test
     void shortRangeFetchesTheRestOfItsStripeOnlyAfterALoss() {
         window.addStripe(createStripes(1).getFirst(), 10, 12, ChunkSession.Urgency.BULK, () -> {});
         window.markEnd();

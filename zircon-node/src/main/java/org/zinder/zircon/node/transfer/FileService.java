@@ -18,7 +18,7 @@ import org.zinder.zircon.core.file.Metadata;
  * belongs to a running request and ends with the last one that uses it ({@code no-traces}).
  */
 public final class FileService {
-    private static final long MAX_DEFAULT_BUDGET_BYTES = 32L << 20;
+    private static final long MAX_DEFAULT_BUDGET_BYTES = 48L << 20;
 
     private record Reference(SharedContent content, int count) {}
 
@@ -28,7 +28,7 @@ public final class FileService {
     private final Map<FileLink, Reference> openLinks = new HashMap<>();
     private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
 
-    /** Lets transfers use three eighths of the heap, up to 32 MiB: two transfers at full read-ahead. */
+    /** Lets transfers use three eighths of the heap, up to 48 MiB: a video and a document at full speed. */
     public FileService(ChunkNetwork network) {
         this(
                 network,

@@ -74,7 +74,8 @@ final class InsertWindow implements AutoCloseable {
         if (inserts.size() >= MAX_TRACKED_COUNT || inFlightCount >= MAX_IN_FLIGHT_COUNT) {
             return false;
         }
-        if (inFlightCount >= MIN_IN_FLIGHT_COUNT + extraChunkCount && budget.tryAcquireExtra(1)) {
+        if (inFlightCount >= MIN_IN_FLIGHT_COUNT + extraChunkCount
+                && budget.tryAcquireExtra(1, BASE_CHUNK_COUNT + extraChunkCount)) {
             extraChunkCount++;
         }
         return inFlightCount < MIN_IN_FLIGHT_COUNT + extraChunkCount;

@@ -32,10 +32,10 @@ final class RangeStream extends BlockInputStream {
         this.budget = budget;
         this.offset = offset;
         requests = new CallerThreadSession(tree.getSession());
-        window = new StripeWindow(requests);
         endOffset = offset + length;
         endBlockIndex = Math.ceilDiv(endOffset, BLOCK_BYTES);
         nextRequestedBlockIndex = offset / BLOCK_BYTES;
+        window = new StripeWindow(requests, endBlockIndex - nextRequestedBlockIndex);
         urgency = endBlockIndex - nextRequestedBlockIndex <= MAX_INTERACTIVE_BLOCK_COUNT
                 ? Urgency.INTERACTIVE
                 : Urgency.BULK;
@@ -73,7 +73,7 @@ final class RangeStream extends BlockInputStream {
     }
 
     private void fillWindow() throws IOException {
-        while (nextRequestedBlockIndex < endBlockIndex && window.getStripeCount() < StripeWindow.MAX_STRIPE_COUNT) {
+        while (nextRequestedBlockIndex < endBlockIndex && window.hasCapacity()) {
             long stripeIndex = nextRequestedBlockIndex / MAX_DATA_COUNT;
             boolean hasKeys = tree.prefetchStripe(stripeIndex);
             tree.prefetchStripe(
@@ -86,7 +86,8 @@ final class RangeStream extends BlockInputStream {
             // The whole stripe is charged even for a short range, because recovering one chunk needs all the others.
             if (!isReadAhead) {
                 budget.acquire(stripe.keys().size());
-            } else if (!budget.tryAcquireExtra(stripe.keys().size())) {
+            } else if (!budget.tryAcquireExtra(
+                    stripe.keys().size(), window.getStripeCount() * Stripe.MAX_CHUNK_COUNT)) {
                 return;
             }
             requestStripe(stripe, stripeIndex * MAX_DATA_COUNT);

@@ -38,7 +38,7 @@ class FileServiceTest {
     private static final int DOCUMENT_BYTES = 7_000_000;
 
     private final MemoryChunkNetwork network = new MemoryChunkNetwork();
-    private final FileService service = new FileService(network, 24 << 20);
+    private final FileService service = new FileService(network, 40 << 20);
 
     @AfterEach
     void assertNoSessionOutlivesItsRequests() {
@@ -158,21 +158,20 @@ class FileServiceTest {
 
     @Test
     void pausedReadersStayWithinTheBudgetAndLeaveSpaceForNewOnes() throws IOException {
-        FileLink link = publishContent(service, createContent(20_000_000));
-        List<InputStream> streams = new ArrayList<>();
-        try (Publication publication = service.open(link)) {
-            for (int count = 0; count < 6; count++) {
-                streams.add(publication.openRange(publication.getContent(), 0, publication.getSizeBytes()));
-                assertThat(streams.getLast().read()).isNotNegative();
-            }
-            assertThat((long) network.getFetchCount() * Chunk.SIZE_BYTES).isLessThan(24 << 20);
-            for (InputStream stream : streams) {
-                stream.close();
-            }
-            int previousCount = network.getFetchCount();
-            try (InputStream stream = publication.openRange(publication.getContent(), 0, publication.getSizeBytes())) {
-                assertThat(stream.read()).isNotNegative();
-                assertThat(network.getFetchCount() - previousCount).isEqualTo(5 * Stripe.MAX_DATA_COUNT);
+        try (Publication publication = service.open(publishContent(service, createContent(16_000_000)))) {
+            for (int round = 0; round < 2; round++) {
+                List<InputStream> streams = new ArrayList<>();
+                List<Integer> stripeCounts = new ArrayList<>();
+                while (streams.size() < 7) {
+                    int previousCount = network.getFetchCount();
+                    streams.add(publication.openRange(publication.getContent(), 0, publication.getSizeBytes()));
+                    assertThat(streams.getLast().read()).isNotNegative();
+                    stripeCounts.add(Math.round((network.getFetchCount() - previousCount) / 64f));
+                }
+                assertThat(stripeCounts).containsExactly(8, 4, 2, 1, 1, 1, 1);
+                for (InputStream stream : streams) {
+                    stream.close();
+                }
             }
         }
     }
