@@ -55,7 +55,12 @@ final class Population {
     void preloadDisks(Archive archive) {
         List<SimulatedNode> ringNodes =
                 network.getNodes().stream().filter(Population::canJoinRing).toList();
-        Preloader.preloadArchive(archive, ringNodes, new HashSet<>(absentNodes), network.getReplicaCount());
+        if (options.churn() == ChurnModel.RETURNING) {
+            new DiskHistory(archive, network.getReplicaCount())
+                    .preloadDisks(ringNodes, new HashSet<>(absentNodes), options.churn(), random);
+        } else {
+            Preloader.preloadArchive(archive, ringNodes, new HashSet<>(absentNodes), network.getReplicaCount());
+        }
         int ringSize =
                 (int) initialNodes.stream().filter(Population::canJoinRing).count();
         for (SimulatedNode node : network.getNodes()) {
