@@ -36,6 +36,7 @@ final class ReachabilityCheck {
     private final Dialer dialer;
     private final Router router;
     private final Runnable changeListener;
+    private final Consumer<Contact> ownContactListener;
     private final Alarm alarm;
     private final Backoff backoff;
 
@@ -45,7 +46,14 @@ final class ReachabilityCheck {
     private boolean running;
     private boolean started;
 
-    ReachabilityCheck(Host host, PeerTable peers, Dialer dialer, Router router, Runnable changeListener) {
+    ReachabilityCheck(
+            Host host,
+            PeerTable peers,
+            Dialer dialer,
+            Router router,
+            Runnable changeListener,
+            Consumer<Contact> ownContactListener) {
+        this.ownContactListener = ownContactListener;
         this.dialer = dialer;
         this.host = host;
         this.peers = peers;
@@ -105,6 +113,10 @@ final class ReachabilityCheck {
 
     private void findTester(Consumer<Contact> callback) {
         router.lookUp(host.random().nextLong(), contacts -> {
+            // A second user of an invite never passes the test, so this is its only chance to notice the first.
+            contacts.stream()
+                    .filter(contact -> contact.id().equals(peers.getSelf().id()))
+                    .forEach(ownContactListener);
             List<Contact> unlinked = contacts.stream().filter(this::isStranger).toList();
             if (!unlinked.isEmpty()) {
                 callback.accept(unlinked.get(host.random().nextInt(unlinked.size())));

@@ -44,7 +44,8 @@ public final class Ring implements RingView {
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
         this.bootstrap =
                 new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, networkSize::isIntact);
-        this.reachabilityCheck = new ReachabilityCheck(host, peers, dialer, router, this::onReachabilityChanged);
+        this.reachabilityCheck = new ReachabilityCheck(
+                host, peers, dialer, router, this::onReachabilityChanged, ringLinks::checkOwnContact);
         this.introductions = new Introductions(host, peers, dialer);
     }
 

@@ -137,7 +137,7 @@ final class RingLinks {
     }
 
     /** A node that answers with this node's id at another address uses the same invite. The peer table reports it. */
-    private void checkOwnContact(Contact contact) {
+    void checkOwnContact(Contact contact) {
         if (!contact.address().equals(peers.findPublicAddress())
                 && !peers.hasInviteConflict()
                 && dialer.hasSpareBudget()) {
