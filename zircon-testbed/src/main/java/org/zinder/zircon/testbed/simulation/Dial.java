@@ -89,12 +89,9 @@ final class Dial extends Event {
 
     private long drawLossDelayNanos(NodeProcess acceptor, SimulatedNode receiver, int packetCount) {
         NodeConditions conditions = receiver.getConditions();
-        return PacketModel.drawLossDelayNanos(
-                acceptor.networkRandom,
-                packetCount,
-                conditions.lossRate(),
-                conditions.meanLossBurstLength(),
-                roundTripNanos);
+        PacketModel.Path path =
+                new PacketModel.Path(conditions.lossRate(), conditions.meanLossBurstLength(), roundTripNanos);
+        return PacketModel.drawLossDelayNanos(acceptor.networkRandom, path, packetCount, PacketModel.SHORT_GROUP_SIZE);
     }
 
     private void scheduleAtTarget(long delayNanos) {

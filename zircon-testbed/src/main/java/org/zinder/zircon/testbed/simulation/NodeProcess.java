@@ -82,13 +82,15 @@ final class NodeProcess implements Scheduler {
 
         @Override
         public void cancel() {
-            task = null;
-            trace = null;
+            if (task != null) {
+                task = null;
+                events.unschedule(this);
+            }
         }
 
         @Override
-        protected boolean isCancelled() {
-            return task == null;
+        protected int prefetch(int depth) {
+            return depth == 1 && isRunning() && task != null ? task.getClass().hashCode() : 0;
         }
 
         @Override
@@ -100,7 +102,8 @@ final class NodeProcess implements Scheduler {
         void handle() {
             Runnable pending = task;
             if (pending != null) {
-                cancel();
+                task = null;
+                trace = null;
                 pending.run();
             }
         }

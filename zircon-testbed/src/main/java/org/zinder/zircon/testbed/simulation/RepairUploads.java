@@ -14,6 +14,9 @@ import org.zinder.zircon.core.message.Message;
 final class RepairUploads {
     private static final long SHARE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** The real uplink scheduler switches between classes after this long. */
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
     private final NodeProcess process;
     private final List<PendingPull> pendingPulls = new ArrayList<>(0);
     private long flowEndNanos;
@@ -55,7 +58,7 @@ final class RepairUploads {
         return flowEndNanos;
     }
 
-    /** Lets a chunk of a higher class go first, and returns how long it waits for the repair chunk in transmission. */
+    /** Lets a chunk of a higher class go first, and returns how long it waits for the repair slice in transmission. */
     long yieldUplink(long transmissionNanos) {
         if (flowEndNanos > process.getNanoTime()) {
             flowEndNanos += transmissionNanos;
@@ -63,7 +66,7 @@ final class RepairUploads {
             return 0;
         }
         double quantile = process.networkRandom.nextDouble();
-        return quantile < lastUplinkShare ? (long) (transmissionNanos * quantile / lastUplinkShare) : 0;
+        return quantile < lastUplinkShare ? (long) (SLICE_NANOS * quantile / lastUplinkShare) : 0;
     }
 
     private void addToInterval(long index, long durationNanos, boolean critical) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Member;
@@ -20,7 +21,7 @@ import org.zinder.zircon.testbed.simulation.engine.Event;
  * which its next keepalive or message would go unanswered, and closes then.
  */
 final class SimulatedLink implements Link {
-    private static final int INITIAL_WINDOW_BYTES = 32 * PacketModel.PAYLOAD_BYTES;
+    private static final int INITIAL_WINDOW_BYTES = 200 * PacketModel.PAYLOAD_BYTES;
     private static final int MAX_WINDOW_BYTES = 1 << 28;
     private static final long KEEPALIVE_NANOS = KEEPALIVE_INTERVAL.toNanos();
     private static final long SILENCE_NANOS = SILENCE_TIMEOUT.toNanos();
@@ -165,8 +166,18 @@ final class SimulatedLink implements Link {
     }
 
     long drawLossDelayNanos(int packetCount) {
+        PacketModel.Path path = new PacketModel.Path(lossRate, process.uplink.lossBurstLength, roundTripNanos);
         return PacketModel.drawLossDelayNanos(
-                process.networkRandom, packetCount, lossRate, process.uplink.lossBurstLength, roundTripNanos);
+                process.networkRandom, path, packetCount, process.uplink.getParityGroupSize());
+    }
+
+    /** Reads this end; then its process and listener; then what a reply to the message needs. */
+    int prefetch(int depth) {
+        return switch (depth) {
+            case 1 -> roundTripNanos;
+            case 2 -> (process.isRunning() ? 1 : 0) + (listener instanceof Peer ? 1 : 0);
+            default -> process.node.getIndex() + process.uplink.getQueuedBytes();
+        };
     }
 
     void receive(Delivery delivery) {

@@ -110,7 +110,8 @@ final class SimulatedTransport implements Transport {
      */
     boolean passDownlink(Delivery delivery) {
         long nowNanos = process.getNanoTime();
-        long durationNanos = (long) (PacketModel.getWireBytes(delivery.sizeBytes) * downlinkNanosPerByte);
+        long durationNanos = (long)
+                (PacketModel.getWireBytes(delivery.sizeBytes, PacketModel.SHORT_GROUP_SIZE) * downlinkNanosPerByte);
         long startNanos = nowNanos - delivery.serializationNanos;
         downlinkBusyUntilNanos = Math.max(downlinkBusyUntilNanos, startNanos) + durationNanos;
         if (downlinkBusyUntilNanos <= nowNanos) {

@@ -23,6 +23,7 @@ final class Uplink {
     /** A chunk is refused while this many bytes wait in all flows. */
     static final int MAX_QUEUED_BYTES = 16 << 20;
 
+    private static final int MAX_SHORT_GROUP_BACKLOG_BYTES = 80_000;
     private static final long NO_TUNNEL = Long.MIN_VALUE;
 
     /** The uplink refuses a small message while the earlier ones need longer than this. */
@@ -80,6 +81,14 @@ final class Uplink {
         return true;
     }
 
+    int getParityGroupSize() {
+        return queuedBytes > MAX_SHORT_GROUP_BACKLOG_BYTES ? PacketModel.LONG_GROUP_SIZE : PacketModel.SHORT_GROUP_SIZE;
+    }
+
+    int getQueuedBytes() {
+        return queuedBytes;
+    }
+
     private void transmitCopy(SimulatedLink link, Delivery delivery, RepairUploads.PendingPull pull, long costBytes) {
         double chunkCount = (double) costBytes / Chunk.SIZE_BYTES;
         link.propagate(delivery, repairUploads.addCopy(pull, chargeTransmission(link, delivery, chunkCount)));
@@ -105,7 +114,8 @@ final class Uplink {
     }
 
     private long chargeTransmission(SimulatedLink link, Delivery delivery, double weight) {
-        double wireBytes = weight * PacketModel.getWireBytes(delivery.sizeBytes) / (1 - link.getLossRate());
+        double wireBytes =
+                weight * PacketModel.getWireBytes(delivery.sizeBytes, getParityGroupSize()) / (1 - link.getLossRate());
         if (delivery.trafficClass == TrafficClass.REPAIR) {
             process.node.addRepairBytes((long) wireBytes);
         }

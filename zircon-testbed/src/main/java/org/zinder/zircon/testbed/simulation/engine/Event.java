@@ -9,10 +9,17 @@ public abstract class Event {
     @Nullable
     Event next;
 
+    /** The preceding event in a bucket of the timing wheel. It is null for the first one, and outside the wheel. */
+    @Nullable
+    Event previous;
+
     protected abstract void run();
 
-    /** A cancelled event stays in its bucket and is dropped when that bucket is next loaded. */
-    protected boolean isCancelled() {
-        return false;
+    /**
+     * Reads an object that {@link #run} will need, {@code depth} references away from this event, and returns any value
+     * derived from it. Cache misses in a loop over many events overlap, whereas those inside one event do not.
+     */
+    protected int prefetch(int depth) {
+        return 0;
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shard {
     private static final int BUCKET_COUNT = 4096;
+    private static final int PREFETCH_DEPTH = 3;
 
     private final int index;
     private final long windowNanos;
@@ -23,11 +24,15 @@ public final class Shard {
     private final LongHeapPriorityQueue windowKeys = new LongHeapPriorityQueue();
 
     private final List<Event> windowEvents = new ArrayList<>();
-    private final List<Event> bucketEvents = new ArrayList<>();
+    private final List<Event> movingEvents = new ArrayList<>();
     private long windowIndex;
     private long nowNanos;
     private long loadedEndNanos;
     private long eventCount;
+
+    /** Keeps the compiler from removing the prefetching reads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     Shard(int index, long windowNanos, long windowIndex) {
         this.index = index;
@@ -66,6 +71,22 @@ public final class Shard {
         outbox[shardIndex] = event;
     }
 
+    /** Removes {@code event} from the wheel. An event that is due in the running window stays, and runs. */
+    public void unschedule(Event event) {
+        Event previous = event.previous;
+        Event next = event.next;
+        if (previous != null) {
+            previous.next = next;
+        } else if (buckets[getBucketIndex(event)] == event) {
+            buckets[getBucketIndex(event)] = next;
+        }
+        if (next != null) {
+            next.previous = previous;
+        }
+        event.previous = null;
+        event.next = null;
+    }
+
     long getEventCount() {
         return eventCount;
     }
@@ -73,6 +94,7 @@ public final class Shard {
     void runWindow(List<Shard> shards) {
         drainOutboxes(shards);
         loadBucket();
+        prefetchWindow();
         while (!windowKeys.isEmpty()) {
             Event event = windowEvents.get((int) windowKeys.dequeueLong());
             nowNanos = event.timeNanos;
@@ -91,13 +113,20 @@ public final class Shard {
             Event event = outbox[index];
             if (event != null) {
                 outbox[index] = null;
-            }
-            while (event != null) {
-                Event next = event.next;
-                addToWheel(event);
-                event = next;
+                movingEvents.add(event);
             }
         }
+        // Another core wrote these events. A separate loop lets their cache misses overlap.
+        for (Event first : movingEvents) {
+            prefetchSum += (int) first.timeNanos;
+        }
+        for (Event first : movingEvents) {
+            for (Event event = first, next; event != null; event = next) {
+                next = event.next;
+                addToWheel(event);
+            }
+        }
+        movingEvents.clear();
     }
 
     private void loadBucket() {
@@ -108,16 +137,25 @@ public final class Shard {
         while (event != null) {
             Event next = event.next;
             event.next = null;
-            if (!event.isCancelled()) {
-                bucketEvents.add(event);
-            }
+            event.previous = null;
+            movingEvents.add(event);
             event = next;
         }
         // A bucket is a stack, so the reverse order is the scheduling order.
-        while (!bucketEvents.isEmpty()) {
-            Event loaded = bucketEvents.removeLast();
+        while (!movingEvents.isEmpty()) {
+            Event loaded = movingEvents.removeLast();
             schedule(loaded, loaded.timeNanos);
         }
+    }
+
+    private void prefetchWindow() {
+        int sum = 0;
+        for (int depth = 1; depth <= PREFETCH_DEPTH; depth++) {
+            for (Event event : windowEvents) {
+                sum += event.prefetch(depth);
+            }
+        }
+        prefetchSum = sum;
     }
 
     private void addToWindow(Event event) {
@@ -127,8 +165,16 @@ public final class Shard {
     }
 
     private void addToWheel(Event event) {
-        int bucketIndex = (int) (event.timeNanos / windowNanos) & (BUCKET_COUNT - 1);
-        event.next = buckets[bucketIndex];
+        int bucketIndex = getBucketIndex(event);
+        Event first = buckets[bucketIndex];
+        if (first != null) {
+            first.previous = event;
+        }
+        event.next = first;
         buckets[bucketIndex] = event;
+    }
+
+    private int getBucketIndex(Event event) {
+        return (int) (event.timeNanos / windowNanos) & (BUCKET_COUNT - 1);
     }
 }

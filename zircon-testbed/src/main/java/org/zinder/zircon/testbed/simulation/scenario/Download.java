@@ -20,9 +20,6 @@ final class Download {
     static final FileLayout VIDEO_LAYOUT = new FileLayout(300_000_000);
     static final int MEGABYTE_CHUNK_COUNT = Math.ceilDiv(1_000_000, Chunk.SIZE_BYTES);
 
-    private static final int LEADING_STRIPE_COUNT = 14;
-    private static final int MAX_ROOT_ATTEMPT_COUNT = 3;
-
     private final UserRequest request;
     private final Supplier<ChunkKey> keySupplier;
     private final ChunkSession session;
@@ -75,7 +72,7 @@ final class Download {
         session.fetch(key, ChunkSession.Urgency.INTERACTIVE, result -> {
             if (result instanceof FetchResult.Found) {
                 continuation.run();
-            } else if (result instanceof FetchResult.RetryLater && attemptCount < MAX_ROOT_ATTEMPT_COUNT) {
+            } else if (result instanceof FetchResult.RetryLater && attemptCount < StripeFetch.MAX_ATTEMPTS) {
                 fetchRoot(key, attemptCount + 1, continuation);
             } else {
                 finish(StripeFetch.State.RETRY_LATER);
@@ -85,7 +82,7 @@ final class Download {
 
     private void addVideoStripes() {
         long stripeCount = VIDEO_LAYOUT.getStripeCount(0);
-        long knownCount = indexLoaded ? stripeCount : LEADING_STRIPE_COUNT;
+        long knownCount = indexLoaded ? stripeCount : VIDEO_LAYOUT.getLeadingStripeCount();
         while (addedStripeCount < knownCount && window.getStripeCount() < StripeWindow.MAX_STRIPE_COUNT) {
             long remainingCount = VIDEO_LAYOUT.getBlockCount(0) - (long) addedStripeCount * Stripe.MAX_DATA_COUNT;
             Stripe stripe = createStripes((int) Math.min(Stripe.MAX_DATA_COUNT, remainingCount))
