@@ -57,6 +57,11 @@ record FetchTrace(Origin origin, int hopCount) {
         }
         ChunkKey key = findFetchedKey(request.query());
         if (key == null) {
+            // Inserts and repair probe too, so a probe without a trace is no gap in the check.
+            if (request.query() instanceof StorageQuery.Probe probe
+                    && sender.receivedTraces.findTrace(probe.key()) instanceof FetchTrace probing) {
+                probing.checkKeyReceiver(receiver, sender.shard.statistics);
+            }
             return null;
         }
         FetchTrace current = sender.receivedTraces.findTrace(key);

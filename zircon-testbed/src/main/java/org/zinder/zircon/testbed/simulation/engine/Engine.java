@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class Engine implements AutoCloseable {
     public static final int SHARD_COUNT = 64;
 
-    /** A window takes about a millisecond, which is too short to park between two of them. */
-    private static final int MAX_SPIN_COUNT = 5_000;
+    /** A window takes about a millisecond, too short to park in between, so a waiting thread spins and then yields. */
+    private static final int MAX_SPIN_COUNT = 500;
+
+    private static final int MAX_YIELD_COUNT = 3_000;
 
     private static final long PARK_NANOS = 50_000;
     private static final int LONGS_PER_CACHE_LINE = 8;
@@ -116,9 +118,12 @@ public final class Engine implements AutoCloseable {
         unfinishedShardCount.decrementAndGet();
     }
 
+    @SuppressWarnings("ThreadPriorityCheck")
     private static void backOff(long spinCount) {
         if (spinCount < MAX_SPIN_COUNT) {
             Thread.onSpinWait();
+        } else if (spinCount < MAX_SPIN_COUNT + MAX_YIELD_COUNT) {
+            Thread.yield();
         } else {
             LockSupport.parkNanos(PARK_NANOS);
         }
