@@ -100,7 +100,6 @@ public final class Cluster {
                     NodeProvisioner.deleteChunks(node);
                 }
             }
-            provisioner.refreshSeeds(state, nodes);
             return controller.launchNodes(state, nodes);
         });
     }
@@ -175,7 +174,6 @@ public final class Cluster {
         List<ClusterNode> nodes = provisioner.createNodes(
                 state.nodes().size(),
                 NodeProvisioner.chooseAddresses(state.settings(), state.nodes(), count, allocator));
-        provisioner.refreshSeeds(state, nodes);
         return controller.launchNodes(state, shareProcess ? ProcessController.assignToVacancies(state, nodes) : nodes);
     }
 

@@ -24,8 +24,7 @@ import org.zinder.zircon.node.identity.PrivateFiles;
 /** Prepares the files of a cluster and of its nodes. */
 record NodeProvisioner(ClusterDirectory directory) {
     private static final int LOCAL_SEED_COUNT = 4;
-    private static final int RUNNING_SEED_COUNT = 4;
-    private static final int MAX_NETWORK_SEED_COUNT = 32;
+    private static final int PEER_SEED_COUNT = 8;
     private static final int REPLICA_COUNT = 12;
     private static final int MIN_PORT = 1024;
     private static final int MAX_PORT = 65_535;
@@ -91,24 +90,35 @@ record NodeProvisioner(ClusterDirectory directory) {
         return List.copyOf(nodes.values());
     }
 
-    /** Adds running nodes to the seeds of {@code nodes}, which can then join after all original seeds have left. */
-    void refreshSeeds(ClusterState state, List<ClusterNode> nodes) throws IOException, InterruptedException {
+    /**
+     * Makes {@code nodes}, which are in the order of their start, join through running or earlier nodes. Joins then do
+     * not overload the network's seeds, and succeed after those have left. One of them stays in each list, so that the
+     * nodes of different hosts form one ring.
+     */
+    void assignSeeds(ClusterState state, List<ClusterNode> nodes) throws IOException, InterruptedException {
         List<ClusterNode> runningNodes = state.findRunningNodes();
-        if (runningNodes.isEmpty()) {
-            return;
-        }
-        Parallel.forEach(nodes, WRITE_CONCURRENCY, node -> {
-            List<ClusterNode> candidates = new ArrayList<>(runningNodes);
-            candidates.removeIf(candidate -> candidate.cutOff() != node.cutOff());
-            Collections.shuffle(candidates);
-            List<InetSocketAddress> seeds = Stream.concat(
-                            candidates.stream().limit(RUNNING_SEED_COUNT).map(ClusterNode::listenAddress),
-                            state.seeds().stream().limit(MAX_NETWORK_SEED_COUNT))
-                    .map(Addresses::parseUnresolved)
+        Parallel.forEach(IntStream.range(0, nodes.size()).boxed().toList(), WRITE_CONCURRENCY, position -> {
+            ClusterNode node = nodes.get(position);
+            // The nodes that start just before this one have not joined yet.
+            List<String> peers = Stream.concat(runningNodes.stream(), nodes.subList(0, position / 2).stream())
+                    .filter(peer -> peer.cutOff() == node.cutOff())
+                    .map(ClusterNode::listenAddress)
                     .toList();
+            List<String> seeds = peers.size() < PEER_SEED_COUNT
+                    ? state.seeds()
+                    : Stream.concat(drawSample(peers, PEER_SEED_COUNT), drawSample(state.seeds(), 1))
+                            .toList();
             Path inviteFile = node.toDataDirectory().getInviteFile();
-            Invite.read(inviteFile).withSeeds(seeds).write(inviteFile);
+            Invite.read(inviteFile)
+                    .withSeeds(seeds.stream().map(Addresses::parseUnresolved).toList())
+                    .write(inviteFile);
         });
+    }
+
+    private static Stream<String> drawSample(List<String> addresses, int count) {
+        List<String> shuffled = new ArrayList<>(addresses);
+        Collections.shuffle(shuffled);
+        return shuffled.stream().limit(count);
     }
 
     static void deleteChunks(ClusterNode node) throws IOException {

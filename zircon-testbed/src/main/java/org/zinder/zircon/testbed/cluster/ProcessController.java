@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Changes {@code cluster.json} and makes the processes match it. The caller holds the directory's lock. */
 record ProcessController(ClusterDirectory directory, Consumer<String> progress) {
@@ -18,8 +20,11 @@ record ProcessController(ClusterDirectory directory, Consumer<String> progress) 
     private static final Duration PARTITION_TIMEOUT = Duration.ofSeconds(10);
 
     /** Starts {@code nodes}, none of which runs: in the process that each names if that runs, else in new ones. */
-    List<ClusterNode> launchNodes(ClusterState state, List<ClusterNode> nodes) throws IOException {
+    List<ClusterNode> launchNodes(ClusterState state, List<ClusterNode> nodes)
+            throws IOException, InterruptedException {
         ClusterSettings settings = state.settings();
+        List<ClusterNode> startOrder = interleaveProcesses(nodes, settings.nodesPerProcess());
+        new NodeProvisioner(directory).assignSeeds(state, startOrder);
         Set<NodeProcess> running = Set.copyOf(state.findRunningProcesses());
         Map<Integer, NodeProcess> processes = new HashMap<>();
         nodes.stream()
@@ -39,13 +44,22 @@ record ProcessController(ClusterDirectory directory, Consumer<String> progress) 
             group.forEach(node -> processes.put(node.index(), process));
         }
         List<ClusterNode> launched = new ArrayList<>();
-        for (ClusterNode node : nodes) {
+        for (ClusterNode node : startOrder) {
             long delayMillis = Math.round(launched.size() * 1000 / settings.joinsPerSecond());
             launched.add(
                     node.withProcess(processes.getOrDefault(node.index(), node.toProcess()), nowMillis + delayMillis));
         }
         directory.writeState(state.withNodes(launched));
         return launched;
+    }
+
+    /** Consecutive starts go to different processes, so that no process takes the whole join rate. */
+    private static List<ClusterNode> interleaveProcesses(List<ClusterNode> nodes, int nodesPerProcess) {
+        return IntStream.range(0, nodes.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(position -> position % nodesPerProcess))
+                .map(nodes::get)
+                .toList();
     }
 
     /** Assigns each of {@code nodes} to a running process that hosts fewer nodes than it may, while there is one. */
