@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 /** {@code zircon demo}. */
 @Command(description = "Start a local cluster, publish a file, crash a fifth of the nodes, fetch, verify and stop.")
 final class DemoCommand implements Callable<Integer> {
-    private static final int NODE_COUNT = 32;
+    private static final int CLUSTER_SIZE = 32;
     private static final long FILE_BYTES = 7_000_000;
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
 
@@ -51,7 +51,7 @@ final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterSettings settings = ClusterSettings.createLocal(NODE_COUNT, nodesPerProcess, profile)
+        ClusterSettings settings = ClusterSettings.createLocal(CLUSTER_SIZE, nodesPerProcess, profile)
                 .withJvmOptions(JVM_OPTIONS);
         Path directory = Files.createTempDirectory("zircon-demo-");
         CountDownLatch cleanedUp = new CountDownLatch(1);

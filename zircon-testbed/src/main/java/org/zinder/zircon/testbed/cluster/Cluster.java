@@ -51,9 +51,9 @@ public final class Cluster {
 
     /** Starts {@code count} nodes with new invites and empty disks. */
     public List<ClusterNode> add(int count) throws IOException, InterruptedException {
-        if (count < 1 || count > ClusterSettings.MAX_NODE_COUNT) {
+        if (count < 1 || count > ClusterSettings.MAX_CLUSTER_SIZE) {
             throw new IllegalArgumentException(
-                    "--count must be between 1 and " + ClusterSettings.MAX_NODE_COUNT + ", got " + count);
+                    "--count must be between 1 and " + ClusterSettings.MAX_CLUSTER_SIZE + ", got " + count);
         }
         try (PortAllocator allocator = new PortAllocator()) {
             return waitUntilReady(update(state -> launchNew(state, count, allocator, false)));

@@ -29,7 +29,7 @@ public record ClusterSettings(
     /** The smallest network that the protocol supports. */
     public static final int MIN_NETWORK_SIZE = 16;
 
-    public static final int MAX_NODE_COUNT = 10_000;
+    public static final int MAX_CLUSTER_SIZE = 10_000;
     public static final long DEFAULT_STORAGE_BYTES = 5_000_000_000L;
     public static final double DEFAULT_JOINS_PER_SECOND = 20;
 
@@ -44,9 +44,9 @@ public record ClusterSettings(
 
     public ClusterSettings {
         int minNodeCount = host == null ? MIN_NETWORK_SIZE : 1;
-        if (nodeCount < minNodeCount || nodeCount > MAX_NODE_COUNT) {
+        if (nodeCount < minNodeCount || nodeCount > MAX_CLUSTER_SIZE) {
             throw new IllegalArgumentException(
-                    "--nodes must be between " + minNodeCount + " and " + MAX_NODE_COUNT + ", got " + nodeCount);
+                    "--nodes must be between " + minNodeCount + " and " + MAX_CLUSTER_SIZE + ", got " + nodeCount);
         }
         if (nodesPerProcess < 1) {
             throw new IllegalArgumentException("--nodes-per-process must be at least 1, got " + nodesPerProcess);
