@@ -32,11 +32,14 @@ import org.zinder.zircon.core.support.Backoff;
  */
 final class Bootstrap {
     private static final int MAX_REMEMBERED_COUNT = 32;
-    private static final int SEEDS_PER_ROUND = 3;
+    private static final int SEEDS_PER_FOUNDING_ROUND = 3;
     private static final int REMEMBERED_PER_ROUND = 4;
 
     /** Once a node has links, it contacts a seed in one round of this many, which keeps the seeds' load low. */
     private static final int ROUNDS_PER_SEED_CONTACT = 16;
+
+    /** Seeds that are overloaded by joiners recover only if those back off. */
+    private static final Duration MAX_ISOLATED_INTERVAL = Duration.ofMinutes(1);
 
     private static final Duration MAX_URGENT_INTERVAL = Duration.ofSeconds(8);
     private static final Duration MAX_ROUTINE_INTERVAL = Duration.ofMinutes(10);
@@ -52,11 +55,14 @@ final class Bootstrap {
     private final Consumer<List<Contact>> contactConsumer;
     private final BooleanSupplier intact;
     private final Alarm alarm;
+    private final Backoff isolatedBackoff;
     private final Backoff urgentBackoff;
     private final Backoff routineBackoff;
     private final Deque<Contact> remembered = new ArrayDeque<>(4);
     private final Set<InetSocketAddress> dialedSeeds = new HashSet<>(4);
     private final Map<InetSocketAddress, Peer> linkedSeeds = new HashMap<>(4);
+    private int nextSeedIndex;
+    private boolean entered;
     private boolean urgent = true;
 
     Bootstrap(
@@ -75,15 +81,15 @@ final class Bootstrap {
         this.contactConsumer = contactConsumer;
         this.intact = intact;
         this.alarm = new Alarm(host.scheduler(), this::runRound);
+        this.isolatedBackoff = new Backoff(Duration.ofSeconds(1), MAX_ISOLATED_INTERVAL, host.random());
         this.urgentBackoff = new Backoff(Duration.ofSeconds(1), MAX_URGENT_INTERVAL, host.random());
         this.routineBackoff = new Backoff(Duration.ofSeconds(4), MAX_ROUTINE_INTERVAL, host.random());
     }
 
     void start(List<Contact> knownPeers) {
         knownPeers.forEach(this::remember);
-        dialSeeds(SEEDS_PER_ROUND);
-        dialRemembered(REMEMBERED_PER_ROUND);
-        alarm.runWithin(urgentBackoff.nextDelay());
+        nextSeedIndex = host.random().nextInt(Math.max(1, seeds.size()));
+        runRound();
     }
 
     /** Keeps a lost neighbor, which may be on the other side of a partition. */
@@ -121,12 +127,17 @@ final class Bootstrap {
                 || !intact.getAsBoolean()
                 || (peers.isOnRing() && peers.getRoutingTable().size() == 0);
         if (isolated) {
-            dialSeeds(SEEDS_PER_ROUND);
+            entered = false;
+            dialSeeds(1);
             dialRemembered(REMEMBERED_PER_ROUND);
-        } else if (peers.isOnRing()) {
+            alarm.runWithin(isolatedBackoff.nextDelay());
+            return;
+        }
+        isolatedBackoff.reset();
+        if (peers.isOnRing()) {
             // Seeds that start apart each found a ring, so a node that sees few peers keeps trying all of them.
             boolean small = peers.getRoutingTable().size() < 2 * Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
-            dialSeeds(small ? SEEDS_PER_ROUND : host.random().nextInt(ROUNDS_PER_SEED_CONTACT) == 0 ? 1 : 0);
+            dialSeeds(small ? SEEDS_PER_FOUNDING_ROUND : host.random().nextInt(ROUNDS_PER_SEED_CONTACT) == 0 ? 1 : 0);
             dialRemembered(urgent ? 2 : 1);
             lookUpOwnLocation();
         }
@@ -135,7 +146,9 @@ final class Bootstrap {
 
     private void dialSeeds(int count) {
         linkedSeeds.values().removeIf(Peer::isClosed);
-        for (InetSocketAddress seed : drawElements(seeds, count)) {
+        for (int remaining = Math.min(count, seeds.size()); remaining > 0; remaining--) {
+            nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
+            InetSocketAddress seed = seeds.get(nextSeedIndex);
             if (findLinkedSeed(seed) instanceof Peer peer) {
                 enterThrough(peer);
             } else if (dialedSeeds.add(seed)) {
@@ -165,10 +178,10 @@ final class Bootstrap {
     }
 
     private void dialRemembered(int count) {
-        List<Contact> unlinked = remembered.stream()
-                .filter(contact -> peers.findPeer(contact.id()) == null)
-                .toList();
-        for (Contact contact : drawElements(unlinked, count)) {
+        List<Contact> unlinked = new ArrayList<>(remembered);
+        unlinked.removeIf(contact -> peers.findPeer(contact.id()) != null);
+        Collections.shuffle(unlinked, host.random());
+        for (Contact contact : unlinked.subList(0, Math.min(count, unlinked.size()))) {
             dialer.connect(contact, peer -> {
                 if (peer != null) {
                     enterThrough(peer);
@@ -178,6 +191,10 @@ final class Bootstrap {
     }
 
     private void enterThrough(Peer peer) {
+        if (!entered) {
+            entered = true;
+            alarm.runWithin(urgentBackoff.nextDelay());
+        }
         peer.hold(Interest.PRIVATE);
         host.scheduler().schedule(ENTRY_HOLD, () -> peer.release(Interest.PRIVATE));
         lookUpOwnLocationThrough(peer);
@@ -190,11 +207,5 @@ final class Bootstrap {
                     new Operation.Lookup(peers.getSelf().getLocation()),
                     answer -> contactConsumer.accept(Router.getContacts(answer)));
         }
-    }
-
-    private <T> List<T> drawElements(List<T> elements, int count) {
-        List<T> shuffled = new ArrayList<>(elements);
-        Collections.shuffle(shuffled, host.random());
-        return shuffled.subList(0, Math.min(count, shuffled.size()));
     }
 }
