@@ -31,6 +31,9 @@ final class QuicCodecs {
 
     private static final int DATAGRAM_QUEUE_LENGTH = 64;
 
+/** A link survives one fewer changes of its dialer's address. After another it times out and is dialed again. */
+private static final int MAX_PATHS = 4;
+
     /** A fallback only: {@link LivenessMonitor} closes a silent link sooner. */
     private static final int IDLE_TIMEOUT_SECONDS = 30;
 
@@ -76,7 +79,8 @@ final class QuicCodecs {
         return builder.localConnectionIdLength(ConnectionIds.LENGTH_BYTES)
                 .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
                 .initialCongestionWindowPackets(INITIAL_WINDOW_PACKETS)
-                .discoverPmtu(true)
+                .activeConnectionIdLimit(MAX_PATHS)
+.discoverPmtu(true)
                 .maxSendUdpPayloadSize(MAX_PAYLOAD_BYTES)
                 .maxRecvUdpPayloadSize(MAX_PAYLOAD_BYTES)
                 .maxIdleTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)

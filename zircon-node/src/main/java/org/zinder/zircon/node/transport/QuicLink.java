@@ -145,6 +145,10 @@ final class QuicLink implements Link {
         });
     }
 
+    QuicChannel getChannel() {
+        return Objects.requireNonNull(channel);
+    }
+
     void closeChannel() {
         if (channel != null) {
             var unused = channel.close();
@@ -157,7 +161,7 @@ final class QuicLink implements Link {
         } else if (!isClosed()) {
             remoteMember = member;
             isDuplicationRequested = true;
-            streams = new StreamPool(Objects.requireNonNull(channel), this);
+            streams = new StreamPool(getChannel(), this);
         }
     }
 
@@ -196,10 +200,10 @@ final class QuicLink implements Link {
         return messageBudget.getBalance(nowNanos) >= 0;
     }
 
-    void recordWrite(boolean isMessage) {
+    void recordWrite() {
         long nowNanos = System.nanoTime();
         liveness.recordSend(nowNanos);
-        isDuplicationRequested |= isMessage;
+
         if (nowNanos - roundTripRefreshNanos > ROUND_TRIP_REFRESH_NANOS) {
             refreshRoundTrip();
         }
@@ -215,7 +219,7 @@ final class QuicLink implements Link {
 
     void sendFrames(List<DatagramFrame> frames) {
         if (isOpen() && channel != null) {
-            recordWrite(false);
+            recordWrite();
             for (DatagramFrame frame : frames) {
                 var unused = channel.write(frame.encode(channel.alloc()));
             }
@@ -264,6 +268,11 @@ final class QuicLink implements Link {
 
     boolean isDuplicationRequested() {
         return isDuplicationRequested || state == State.HANDSHAKING;
+    }
+
+    /** Small datagrams are sent twice until the next flush. */
+    void requestDuplication() {
+        isDuplicationRequested = true;
     }
 
     void clearDuplicationRequest() {

@@ -69,7 +69,8 @@ final class SendQueue {
         // A short remainder joins this slice, because by itself it would cost a timer and a datagram.
         int sliceBytes = remainingBytes < maxSliceBytes + maxSliceBytes / 2 ? remainingBytes : maxSliceBytes;
         isWritePending = true;
-        link.recordWrite(true);
+        link.recordWrite();
+        link.requestDuplication();
         ChannelFuture write = current.stream().writeAndFlush(current.frames().readRetainedSlice(sliceBytes));
         // The promise of a write that completed at once would notify its listener in the middle of the caller's loop.
         if (write.isDone()) {

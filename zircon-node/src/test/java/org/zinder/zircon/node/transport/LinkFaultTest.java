@@ -1,0 +1,124 @@
+package org.zinder.zircon.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.node.transport.TestNetwork.await;
+import static org.zinder.zircon.node.transport.TestNetwork.createFrame;
+import static org.zinder.zircon.node.transport.TestNetwork.take;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DatagramPacket;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.node.transport.TestNetwork.LinkEnd;
+import org.zinder.zircon.node.transport.TestNetwork.Node;
+
+class LinkFaultTest {
+    private final TestNetwork network = new TestNetwork();
+
+    @AfterEach
+    void closeNetwork() {
+        network.close();
+    }
+
+    @Test
+    void linkSurvivesAChangeOfTheDialersPort() throws Exception {
+        PortTranslator nat = new PortTranslator();
+        Node acceptor = network.startNode(nat);
+        LinkEnd local = network.connect(network.startNode(), acceptor);
+        LinkEnd remote = take(acceptor.accepted());
+        for (int port = 2; port <= 4; port++) {
+            network.send(remote, TrafficClass.FETCH, List.of(createFrame(0, 32_768)));
+            assertThat(take(local.messages)).isEqualTo(createFrame(0, 32_768));
+            nat.port.set(port);
+            network.send(local, TrafficClass.FETCH, List.of(createFrame(port, 100)));
+            assertThat(take(remote.messages)).isEqualTo(createFrame(port, 100));
+        }
+        network.send(remote, TrafficClass.FETCH, List.of(createFrame(0, 100)));
+        assertThat(take(local.messages)).isEqualTo(createFrame(0, 100));
+        network.run(((QuicLink) remote.link)::refreshRoundTrip);
+        assertThat(remote.link.getRemoteAddress().getPort()).isEqualTo(4);
+    }
+
+    @Test
+    void longPauseClosesLinksButAWallClockStepDoesNot() throws Exception {
+        LinkEnd local = network.connect(network.startNode(), network.startNode());
+        QuicLink link = (QuicLink) local.link;
+        LinkTable links = new LinkTable();
+        links.add(link);
+        network.run(() -> {
+            long nowNanos = System.nanoTime();
+            LivenessMonitor monitor = new LivenessMonitor(links, nowNanos, 0);
+            monitor.sweep(nowNanos, TimeUnit.HOURS.toMillis(1));
+            assertThat(link.isOpen()).isTrue();
+            assertThat(link.getLiveness().isExpired(nowNanos + Link.SILENCE_TIMEOUT.toNanos()))
+                    .as("an answer is due")
+                    .isTrue();
+            monitor.sweep(nowNanos + TimeUnit.MINUTES.toNanos(1), TimeUnit.HOURS.toMillis(1));
+            assertThat(link.isClosed()).isTrue();
+        });
+        await(local.closed);
+    }
+
+    @Test
+    void excessOfIncompleteMessagesClosesOnlyTheLinkThatHoldsMost() throws Exception {
+        Node node = network.startNode();
+        QuicLink flooded = (QuicLink) network.connect(node, network.startNode()).link;
+        QuicLink other = (QuicLink) network.connect(node, network.startNode()).link;
+        network.run(() -> {
+            flooded.addPartialBytes(LinkTable.MAX_PARTIAL_MESSAGE_BYTES);
+            other.addPartialBytes(32_768);
+            other.addPartialBytes(32_768);
+            assertThat(flooded.isClosed()).isTrue();
+            assertThat(other.isOpen()).isTrue();
+        });
+    }
+
+    @Test
+    void malformedFrameClosesThatLinkOnly() throws Exception {
+        Node acceptor = network.startNode();
+        LinkEnd faulty = network.connect(network.startNode(), acceptor);
+        LinkEnd remote = take(acceptor.accepted());
+        LinkEnd other = network.connect(network.startNode(), acceptor);
+
+        network.run(() -> {
+            var unused = ((QuicLink) faulty.link).getChannel().writeAndFlush(Unpooled.wrappedBuffer(new byte[] {99}));
+        });
+        await(remote.closed);
+        network.send(other, TrafficClass.FETCH, List.of(createFrame(1, 100)));
+        assertThat(take(take(acceptor.accepted()).messages)).isEqualTo(createFrame(1, 100));
+    }
+
+    /** Shows the only peer under a port that the test sets. Datagrams to any earlier port are lost. */
+    private static final class PortTranslator extends ChannelDuplexHandler {
+        final AtomicInteger port = new AtomicInteger(1);
+        private InetSocketAddress actualAddress;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            DatagramPacket packet = (DatagramPacket) message;
+            actualAddress = packet.sender();
+            InetSocketAddress shownAddress = new InetSocketAddress(actualAddress.getAddress(), port.get());
+            context.fireChannelRead(new DatagramPacket(packet.content(), packet.recipient(), shownAddress));
+        }
+
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            DatagramPacket packet = (DatagramPacket) message;
+            if (packet.recipient().getPort() == port.get()) {
+                var unused = context.write(new DatagramPacket(packet.content(), actualAddress), promise);
+            } else {
+                packet.release();
+                promise.trySuccess();
+            }
+        }
+    }
+}
