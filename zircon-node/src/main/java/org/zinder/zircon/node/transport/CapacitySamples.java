@@ -15,7 +15,7 @@ final class CapacitySamples {
     private static final double CLUSTER_WIDTH_RATIO = 1.15;
 
     /** A receiver that reads a whole train at once reports its processing speed, and such reports agree too. */
-    private static final int MAX_CLUSTERED_BYTES_PER_SECOND = 16_000_000;
+    private static final int MAX_PLAUSIBLE_BYTES_PER_SECOND = 25_000_000;
 
     private final ArrayDeque<Integer> samples = new ArrayDeque<>();
 
@@ -31,16 +31,21 @@ final class CapacitySamples {
         return isMajority(findLargestCluster(), CONFIRMED_CLUSTER_SIZE);
     }
 
-    /** Empty until some samples agree. Those of a very fast link form no cluster, so their median is used. */
+    /** Empty until some samples agree. If they never agree, the median of a full set is used. */
     OptionalInt estimateBytesPerSecond() {
         List<Integer> cluster = findLargestCluster();
         if (isMajority(cluster, MIN_CLUSTER_SIZE)) {
             // Above the median, because small delays at the receiver lower a sample more often than they raise it.
             return OptionalInt.of(cluster.get(cluster.size() * 2 / 3));
         }
-        return samples.size() == MAX_SAMPLE_COUNT
-                ? OptionalInt.of(getSortedSamples().get(MAX_SAMPLE_COUNT / 2))
-                : OptionalInt.empty();
+        if (samples.size() < MAX_SAMPLE_COUNT) {
+            return OptionalInt.empty();
+        }
+        List<Integer> plausible = getPlausibleSamples();
+        return OptionalInt.of(
+                plausible.size() < MIN_CLUSTER_SIZE
+                        ? MAX_PLAUSIBLE_BYTES_PER_SECOND
+                        : plausible.get(plausible.size() / 2));
     }
 
     private boolean isMajority(List<Integer> cluster, int minSize) {
@@ -48,9 +53,7 @@ final class CapacitySamples {
     }
 
     private List<Integer> findLargestCluster() {
-        List<Integer> sorted = getSortedSamples().stream()
-                .filter(sample -> sample <= MAX_CLUSTERED_BYTES_PER_SECOND)
-                .toList();
+        List<Integer> sorted = getPlausibleSamples();
         List<Integer> largest = List.of();
         int start = 0;
         for (int end = 0; end < sorted.size(); end++) {
@@ -64,7 +67,10 @@ final class CapacitySamples {
         return largest;
     }
 
-    private List<Integer> getSortedSamples() {
-        return samples.stream().sorted().toList();
+    private List<Integer> getPlausibleSamples() {
+        return samples.stream()
+                .filter(sample -> sample <= MAX_PLAUSIBLE_BYTES_PER_SECOND)
+                .sorted()
+                .toList();
     }
 }

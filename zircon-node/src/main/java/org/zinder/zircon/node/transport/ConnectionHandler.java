@@ -40,7 +40,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
         switch (DatagramFrame.decode(frame)) {
             case DatagramFrame.Keepalive() -> {}
             case DatagramFrame.Probe probe ->
-                train.recordProbe(probe, System.nanoTime())
+                train.recordProbe(
+                                probe, System.nanoTime(), linkContext.monitor().getEventLoopLagNanos())
                         .ifPresent(bytesPerSecond -> link.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond)));
             case DatagramFrame.ProbeResult(int bytesPerSecond) ->
                 linkContext.estimator().recordResult(link, bytesPerSecond);

@@ -38,7 +38,7 @@ final class DatagramPacer {
         this.socket = socket;
         this.meter = meter;
         this.limitsLocalLinks = limitsLocalLinks;
-        this.bucket = new TokenBucket(bytesPerSecond, 0, getNanoTime());
+        this.bucket = new TokenBucket((double) bytesPerSecond, 0, getNanoTime());
         setRate(bytesPerSecond);
     }
 
@@ -49,7 +49,7 @@ final class DatagramPacer {
     void setRate(long bytesPerSecond) {
         sliceBytes = Math.clamp((long) (bytesPerSecond * SLICE_SECONDS), MIN_SLICE_BYTES, MAX_SLICE_BYTES);
         queueLimitBytes = Math.max(MIN_QUEUE_LIMIT_BYTES, (long) (bytesPerSecond * MAX_QUEUE_SECONDS));
-        bucket.configure(bytesPerSecond, Math.max(MIN_SLICE_BYTES, bytesPerSecond * BURST_SECONDS));
+        bucket.configure((double) bytesPerSecond, Math.max(MIN_SLICE_BYTES, bytesPerSecond * BURST_SECONDS));
     }
 
     /** The most bytes to release at once, which bounds the wait of a message of higher priority. */

@@ -72,7 +72,7 @@ final class FrameDecoder {
 
     private void readBody(ByteBuf input, ByteBuffer target) {
         int byteCount = Math.min(input.readableBytes(), target.remaining());
-        input.readBytes(target.array(), target.position(), byteCount);
+        input.readBytes(target.array(), target.arrayOffset() + target.position(), byteCount);
         target.position(target.position() + byteCount);
         if (!target.hasRemaining()) {
             body = null;

@@ -8,4 +8,5 @@ record LinkContext(
         LinkTable links,
         UplinkScheduler scheduler,
         MemberTrustManager trustManager,
-        UplinkEstimator estimator) {}
+        UplinkEstimator estimator,
+        LivenessMonitor monitor) {}

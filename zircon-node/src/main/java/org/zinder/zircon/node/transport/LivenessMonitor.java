@@ -16,14 +16,22 @@ final class LivenessMonitor {
     private static final Duration FATAL_PAUSE =
             Link.KEEPALIVE_INTERVAL.plus(Link.SILENCE_TIMEOUT).plusSeconds(2);
 
+    private static final double LAG_DECAY_PER_SWEEP = 0.8;
+
     private final LinkTable links;
     private long sweepNanos;
     private long sweepWallMillis;
+    private long eventLoopLagNanos;
 
     LivenessMonitor(LinkTable links, long nowNanos, long wallMillis) {
         this.links = links;
         this.sweepNanos = nowNanos;
         this.sweepWallMillis = wallMillis;
+    }
+
+    /** How late the recent sweeps ran at worst, which is how long a datagram may wait before it is read. */
+    long getEventLoopLagNanos() {
+        return eventLoopLagNanos;
     }
 
     /**
@@ -36,6 +44,8 @@ final class LivenessMonitor {
                 gapNanos > MAX_SWEEP_GAP.toNanos() || wallMillis - sweepWallMillis > MAX_SWEEP_GAP.toMillis();
         sweepNanos = nowNanos;
         sweepWallMillis = wallMillis;
+        long lagNanos = Math.min(gapNanos - SWEEP_INTERVAL.toNanos(), SWEEP_INTERVAL.toNanos());
+        eventLoopLagNanos = Math.max(lagNanos, (long) (eventLoopLagNanos * LAG_DECAY_PER_SWEEP));
         for (QuicLink link : links.getLinks()) {
             if (!link.isOpen()) {
                 continue;

@@ -6,14 +6,20 @@ import java.util.OptionalInt;
 final class PacketTrain {
     private static final int MIN_RECEIVED_PROBES = 6;
 
+    /** A timer may be this late on an idle machine. */
+    private static final long TIMER_SLACK_NANOS = 2_000_000;
+
     private int trainId = -1;
     private int receivedCount;
     private long startNanos;
     private double timeSum;
     private double indexTimeSum;
 
-    /** Returns the arrival rate in bytes per second once the train's last probe has arrived. */
-    OptionalInt recordProbe(DatagramFrame.Probe probe, long nowNanos) {
+    /**
+     * Returns the arrival rate in bytes per second once the train's last probe has arrived. A train that was shorter than
+     * {@code eventLoopLagNanos} may have waited in the socket's buffer, and gives no result.
+     */
+    OptionalInt recordProbe(DatagramFrame.Probe probe, long nowNanos, long eventLoopLagNanos) {
         if (probe.trainId() != trainId) {
             trainId = probe.trainId();
             receivedCount = 0;
@@ -29,7 +35,7 @@ final class PacketTrain {
             return OptionalInt.empty();
         }
         trainId = -1;
-        return receivedCount < MIN_RECEIVED_PROBES
+        return receivedCount < MIN_RECEIVED_PROBES || nowNanos - startNanos + TIMER_SLACK_NANOS < eventLoopLagNanos
                 ? OptionalInt.empty()
                 : OptionalInt.of((int) (DatagramFrame.Probe.WIRE_BYTES / Math.max(1e-9, computeSpacingSeconds())));
     }

@@ -31,8 +31,8 @@ final class QuicCodecs {
 
     private static final int DATAGRAM_QUEUE_LENGTH = 64;
 
-/** A link survives one fewer changes of its dialer's address. After another it times out and is dialed again. */
-private static final int MAX_PATHS = 4;
+    /** A link survives one fewer changes of its dialer's address. After another it times out and is dialed again. */
+    private static final int MAX_PATHS = 4;
 
     /** A fallback only: {@link LivenessMonitor} closes a silent link sooner. */
     private static final int IDLE_TIMEOUT_SECONDS = 30;
@@ -80,7 +80,7 @@ private static final int MAX_PATHS = 4;
                 .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
                 .initialCongestionWindowPackets(INITIAL_WINDOW_PACKETS)
                 .activeConnectionIdLimit(MAX_PATHS)
-.discoverPmtu(true)
+                .discoverPmtu(true)
                 .maxSendUdpPayloadSize(MAX_PAYLOAD_BYTES)
                 .maxRecvUdpPayloadSize(MAX_PAYLOAD_BYTES)
                 .maxIdleTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)

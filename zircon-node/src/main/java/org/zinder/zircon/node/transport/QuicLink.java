@@ -243,7 +243,8 @@ final class QuicLink implements Link {
             if (path.active()) {
 
                 roundTripNanos = path.rtt();
-                remoteAddress = pathIndex == 0 ? remoteAddress : path.peerAddress();
+                // Not path.peerAddress(), whose port Netty 4.2.21 reports with swapped bytes.
+                remoteAddress = (InetSocketAddress) Objects.requireNonNull(channel.remoteSocketAddress());
                 isLocal |= roundTripNanos < MAX_LOCAL_ROUND_TRIP_NANOS;
                 return;
             }

@@ -73,7 +73,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 links,
                 new UplinkScheduler(eventLoop, pacer, redundancy, codecs),
                 trustManager,
-                new UplinkEstimator(pacer, limit));
+                new UplinkEstimator(pacer, limit),
+                new LivenessMonitor(links, System.nanoTime(), System.currentTimeMillis()));
         this.router = new DatagramRouter(linkContext, codecs, admission, meter);
         pipeline.addLast(redundancy, router);
         codecs.install(
@@ -157,9 +158,9 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     private QuicTransport start() {
-        LivenessMonitor monitor = new LivenessMonitor(links, System.nanoTime(), System.currentTimeMillis());
+
         startTimer(LivenessMonitor.SWEEP_INTERVAL, () -> {
-            monitor.sweep(System.nanoTime(), System.currentTimeMillis());
+            linkContext.monitor().sweep(System.nanoTime(), System.currentTimeMillis());
             linkContext.estimator().sendTrainIfDue(links, System.nanoTime());
         });
         startTimer(

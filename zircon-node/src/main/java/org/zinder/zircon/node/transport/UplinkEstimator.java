@@ -18,7 +18,6 @@ final class UplinkEstimator {
     private static final double USABLE_SHARE = 0.95;
 
     private static final int MIN_BYTES_PER_SECOND = 32_000;
-    private static final int MAX_BYTES_PER_SECOND = 125_000_000;
 
     /** Under a lower limit, a train would take more than the limit's tolerance of 5% over 10 s. */
     private static final int MIN_LIMIT_FOR_TRAINS_BYTES_PER_SECOND = 150_000;
@@ -81,7 +80,7 @@ final class UplinkEstimator {
         trainLength = sampleBytesPerSecond < MIN_LONG_TRAIN_BYTES_PER_SECOND ? SHORT_TRAIN_LENGTH : LONG_TRAIN_LENGTH;
         samples.add(sampleBytesPerSecond);
         samples.estimateBytesPerSecond().ifPresent(capacity -> {
-            int usable = Math.clamp((long) (capacity * USABLE_SHARE), MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+            int usable = Math.max((int) (capacity * USABLE_SHARE), MIN_BYTES_PER_SECOND);
             bytesPerSecond = (int) Math.min(usable, limitBytesPerSecond);
             pacer.setRate(bytesPerSecond);
         });

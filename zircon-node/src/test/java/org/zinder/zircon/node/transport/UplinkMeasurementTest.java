@@ -12,11 +12,22 @@ class UplinkMeasurementTest {
     void trainGivesTheRateOfItsSpacing() {
         PacketTrain train = new PacketTrain();
         for (int index = 0; index < 9; index++) {
-            assertThat(train.recordProbe(new DatagramFrame.Probe(7, 9 - index), index * 1_000_000L))
+            assertThat(train.recordProbe(new DatagramFrame.Probe(7, 9 - index), index * 1_000_000L, 0))
                     .isEmpty();
         }
-        assertThat(train.recordProbe(new DatagramFrame.Probe(7, 0), 9_000_000).orElseThrow() / 1000.0)
+        assertThat(train.recordProbe(new DatagramFrame.Probe(7, 0), 9_000_000, 0)
+                                .orElseThrow()
+                        / 1000.0)
                 .isBetween(DatagramFrame.Probe.WIRE_BYTES - 1.0, DatagramFrame.Probe.WIRE_BYTES + 1.0);
+    }
+
+    @Test
+    void laggingReceiverGivesNoResult() {
+        PacketTrain train = new PacketTrain();
+        for (int index = 0; index < 10; index++) {
+            assertThat(train.recordProbe(new DatagramFrame.Probe(7, 9 - index), index * 10_000L, 20_000_000))
+                    .isEmpty();
+        }
     }
 
     @Test
@@ -34,9 +45,9 @@ class UplinkMeasurementTest {
     @Test
     void manySamplesThatDisagreeGiveTheirMedian() {
         assertThat(estimate(IntStream.rangeClosed(1, 15)
-                        .map(index -> index * 10_000_000)
+                        .map(index -> index * 1_000_000)
                         .toArray()))
-                .hasValue(80_000_000);
+                .hasValue(8_000_000);
     }
 
     private static OptionalInt estimate(int... rates) {
