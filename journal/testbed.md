@@ -1,0 +1,51 @@
+# Cluster launcher and benchmark
+
+All figures are from one 32-core VM that other jobs loaded heavily (load average 60 to 145). They compare options with
+each other and are not performance results. Each is a single run.
+
+## Controlling the node processes
+
+Partitions and the crash of one node in a shared process need a way into a running process.
+
+| Option | Why not, or why |
+|---|---|
+| A test endpoint in the HTTP API | A production node would contain a switch that drops traffic. |
+| A control socket per process | A paused process misses the command, and the socket's state could differ from `cluster.json`. |
+| **Each process polls `cluster.json`** | Chosen. One `stat` every 100 ms. A paused process catches up when it resumes, and the file that scripts read is the state itself. |
+
+A recorded pid may belong to another program by the time `down` runs. A process's start time depends on the boot time as
+the clock reports it, so each process carries a random id on its command line instead.
+
+## Keeping reads cold
+
+A p99 needs 1,000 samples, and 1,000 unread 7 MB documents with 12 copies are 84 GB. Evicting by other traffic cannot be
+verified from outside a node. So the corpus counts its reads and reports rereads in rows of their own, and
+`--path-cache 0` makes a small corpus cold on every read. That setting also removes the cache's help from popular chunks,
+so flash crowds need a cluster with caches.
+
+## The demo on two cores
+
+32 JVMs on two pinned cores, until all nodes were ready:
+
+| JVM options | Time | CPU time |
+|---|---|---|
+| Production | 371 s | about 800 s, with the first seconds of the upload |
+| `-XX:TieredStopAtLevel=1` | 150 s | 299 s |
+
+Each process compiles the same code, and half of its CPU time went to the two compilers. The demo uses the second row.
+`cluster up` does not, because that option disables the SHA-256 and AES intrinsics and would distort every benchmark.
+
+## Climbing to 1,000 nodes
+
+Four processes of 250 nodes on the `reference` profile, which got 7 to 10 cores between them.
+
+1. **All nodes through four seeds, 10 joins a second.** After five minutes half the nodes had no link, and 49% of 145,000
+   dials had failed. One seed had no link itself: 7.5 MB were queued in its UDP socket, which its busy event loop read at
+   48 kB/s, so every handshake that it answered had been abandoned minutes before. The launcher now gives each node eight
+   earlier nodes and one network seed to join through, and alternates starts between processes.
+2. **Spread joins, 6 a second.** At 256 nodes no dial had failed, at about 2 CPU-seconds and 87 dials per join. Then the
+   event loops saturated, and the network did not recover in the three minutes after the last join: 29 nodes were ready,
+   and each second 640 tunnel builds failed, 2,000 requests were rerouted and 490 links were dialed. The retries alone
+   kept the processes saturated. Resident memory was 14 MiB and descriptors were 11 per node.
+
+The join rate must therefore leave the hosts idle time: about 0.25 joins a second for each core.
