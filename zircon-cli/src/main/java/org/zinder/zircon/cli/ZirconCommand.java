@@ -76,6 +76,7 @@ public final class ZirconCommand {
         subcommands.put("demo", DemoCommand.class);
         subcommands.put("cluster", ClusterCommand.class);
         subcommands.put("bench", BenchCommand.class);
+        subcommands.put("history", HistoryCommand.class);
 
         // Simulation.
         subcommands.put("simulate", SimulateCommand.class);

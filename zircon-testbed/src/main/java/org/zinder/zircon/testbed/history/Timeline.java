@@ -1,0 +1,84 @@
+package org.zinder.zircon.testbed.history;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.zinder.zircon.testbed.history.Event.Operation;
+import org.zinder.zircon.testbed.history.Event.Outage;
+import org.zinder.zircon.testbed.history.Event.OutageKind;
+import org.zinder.zircon.testbed.history.Event.Phase;
+import org.zinder.zircon.testbed.history.Event.Request;
+
+/** Answers what had been acknowledged, and which nodes had a fault, at the time of a request. */
+final class Timeline {
+    private static final long WINDOW_MICROS = 60_000_000;
+
+    private final List<Event> events;
+    private final List<Outage> outages;
+    private final Map<String, Long> acknowledgementMicros = new HashMap<>();
+
+    /** About a minute of one phase, with the requests that began in it. */
+    record Window(String phase, long startMicros, long endMicros, List<Request> requests) {}
+
+    Timeline(List<Event> events) {
+        this.events = events;
+        outages = selectEvents(Outage.class).toList();
+        selectEvents(Request.class)
+                .filter(request -> request.operation().isWrite() && request.isSuccessful())
+                .forEach(request -> acknowledgementMicros.merge(request.item(), request.endMicros(), Math::min));
+    }
+
+    <T extends Event> Stream<T> selectEvents(Class<T> type) {
+        return events.stream().filter(type::isInstance).map(type::cast);
+    }
+
+    Stream<String> listSavedItems() {
+        return acknowledgementMicros.keySet().stream().sorted();
+    }
+
+    boolean isReadOfSavedItem(Request request) {
+        return !request.operation().isWrite()
+                && acknowledgementMicros.getOrDefault(request.item(), Long.MAX_VALUE) < request.startMicros();
+    }
+
+    /** Whether the 99% promise covers the request: a saved chunk, at a node of the main side that has no fault. */
+    boolean isMainSideFetch(Request request) {
+        return request.operation() == Operation.FETCH_CHUNK
+                && isReadOfSavedItem(request)
+                && !hasOutage(request, OutageKind.values());
+    }
+
+    boolean hasOutage(Request request, OutageKind... kinds) {
+        return outages.stream()
+                .anyMatch(outage -> outage.startMicros() <= request.endMicros()
+                        && request.startMicros() <= outage.endMicros()
+                        && Arrays.asList(kinds).contains(outage.kind())
+                        && outage.nodes().contains(request.node()));
+    }
+
+    /** Divides each phase into equal windows, so that no short remainder is judged on a few samples. */
+    List<Window> listWindows() {
+        List<Phase> phases = selectEvents(Phase.class).toList();
+        long lastMicros =
+                selectEvents(Request.class).mapToLong(Request::endMicros).max().orElse(0) + 1;
+        List<Window> windows = new ArrayList<>();
+        for (int i = 0; i < phases.size(); i++) {
+            Phase phase = phases.get(i);
+            long lengthMicros =
+                    (i + 1 < phases.size() ? phases.get(i + 1).startMicros() : lastMicros) - phase.startMicros();
+            long windowCount = Math.max(1, Math.round((double) lengthMicros / WINDOW_MICROS));
+            for (long index = 0; index < windowCount; index++) {
+                long start = phase.startMicros() + lengthMicros * index / windowCount;
+                long end = phase.startMicros() + lengthMicros * (index + 1) / windowCount;
+                List<Request> requests = selectEvents(Request.class)
+                        .filter(request -> start <= request.startMicros() && request.startMicros() < end)
+                        .toList();
+                windows.add(new Window(phase.name(), start, end, requests));
+            }
+        }
+        return windows;
+    }
+}

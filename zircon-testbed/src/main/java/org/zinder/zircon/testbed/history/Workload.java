@@ -1,0 +1,196 @@
+package org.zinder.zircon.testbed.history;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.zinder.zircon.testbed.cluster.Cluster;
+import org.zinder.zircon.testbed.cluster.ClusterNode;
+
+/** Open-loop clients at all nodes that have a process, including paused, cut-off and starting nodes. */
+final class Workload {
+    private static final int MAX_FILE_BYTES = 1_000_000;
+    private static final int READ_BACK_CONCURRENCY = 48;
+    private static final int READ_BACK_ATTEMPTS = 10;
+    private static final Duration READ_BACK_RETRY_DELAY = Duration.ofSeconds(3);
+
+    private final Cluster cluster;
+    private final History history;
+    private final RecordingClient client;
+    private final RunSettings settings;
+    private final Random random;
+    private final TraceScanner traceScanner = new TraceScanner();
+    private final List<Item> savedChunks = new CopyOnWriteArrayList<>();
+    private final List<Item> savedFiles = new CopyOnWriteArrayList<>();
+    private final List<Item> unacknowledgedChunks = new CopyOnWriteArrayList<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
+    private final AtomicReference<List<ClusterNode>> nodes;
+
+    Workload(Cluster cluster, History history, RecordingClient client, RunSettings settings) throws IOException {
+        this.cluster = cluster;
+        this.history = history;
+        this.client = client;
+        this.settings = settings;
+        random = new Random(settings.seed());
+        nodes = new AtomicReference<>(cluster.readState().nodes());
+    }
+
+    void start() {
+        double fetchRate = settings.fetchesPerSecond();
+        schedule(2, () -> nodes.set(cluster.readState().nodes()));
+        schedule(0.2, this::sampleLoad);
+        schedule(settings.insertsPerSecond(), this::insertAndFetchChunk);
+        schedule(settings.insertsPerSecond() / 20, this::publishFile);
+        schedule(fetchRate, () -> fetchAny(savedChunks));
+        schedule(fetchRate / 10, () -> fetchAny(unacknowledgedChunks));
+        schedule(fetchRate / 10, () -> fetchAny(List.of(createChunk())));
+        schedule(fetchRate / 100, () -> fetchAny(savedFiles));
+        schedule(fetchRate / 50, this::fetchRange);
+    }
+
+    /** Starts no more requests, and waits for those in progress. */
+    void stop() {
+        timer.close();
+        clients.close();
+    }
+
+    /** Inserts a chunk and returns as soon as it is acknowledged or refused. */
+    void insertChunk() throws IOException, InterruptedException {
+        insertChunk(createChunk());
+    }
+
+    void scanForTraces() throws IOException, InterruptedException {
+        history.append(traceScanner.scanNodes(cluster.readState().nodes(), client));
+    }
+
+    /** Fetches every acknowledged item, then counts the copies on disk, since a path cache could hide a loss. */
+    void readBack() throws IOException, InterruptedException {
+        nodes.set(cluster.readState().nodes());
+        List<Item> items = new ArrayList<>(savedChunks);
+        items.addAll(savedFiles);
+        Semaphore permits = new Semaphore(READ_BACK_CONCURRENCY);
+        try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Item item : items) {
+                int weight = item.isFile() ? READ_BACK_CONCURRENCY / 8 : 1;
+                permits.acquire(weight);
+                readers.execute(() -> {
+                    runAction(() -> fetchWithRetries(item));
+                    permits.release(weight);
+                });
+            }
+        }
+        sampleLoad();
+        Map<String, Integer> copyCounts =
+                CopyCounter.countAllCopies(cluster.readState().findRunningNodes());
+        for (Item chunk : savedChunks) {
+            history.append(new Event.CopiesAtEnd(chunk.name(), copyCounts.getOrDefault(chunk.id(), 0)));
+        }
+    }
+
+    private void fetchWithRetries(Item item) throws InterruptedException {
+        for (int attempt = 1; !fetchAny(List.of(item)) && attempt < READ_BACK_ATTEMPTS; attempt++) {
+            Thread.sleep(READ_BACK_RETRY_DELAY);
+        }
+    }
+
+    /** One reader asks before and right after the insert, which exposes a cached not-found or a late replica. */
+    private void insertAndFetchChunk() throws IOException, InterruptedException {
+        Item chunk = createChunk();
+        Optional<ClusterNode> reader = selectNode();
+        if (reader.isPresent() && random.nextBoolean()) {
+            client.fetch(reader.get(), chunk);
+        }
+        if (insertChunk(chunk) && reader.isPresent()) {
+            client.fetch(reader.get(), chunk);
+        }
+    }
+
+    private boolean insertChunk(Item chunk) throws IOException, InterruptedException {
+        Optional<ClusterNode> node = selectNode();
+        unacknowledgedChunks.add(chunk);
+        if (node.isEmpty() || client.insert(node.get(), chunk).isEmpty()) {
+            return false;
+        }
+        int copyCount = CopyCounter.countCopies(nodes.get(), chunk, settings.replicaCount());
+        history.append(new Event.CopiesAtAcknowledgement(chunk.name(), copyCount));
+        unacknowledgedChunks.remove(chunk);
+        savedChunks.add(chunk);
+        return true;
+    }
+
+    private void publishFile() throws InterruptedException {
+        // The square makes small files, which have a layout of their own, frequent.
+        int sizeBytes = 1 + (int) (Math.pow(random.nextDouble(), 2) * MAX_FILE_BYTES);
+        Item file = Item.createFile(random.nextLong(), sizeBytes);
+        traceScanner.addItem(file);
+        Optional<ClusterNode> node = selectNode();
+        if (node.isPresent()) {
+            client.insert(node.get(), file).ifPresent(saved -> {
+                traceScanner.addItem(saved);
+                savedFiles.add(saved);
+            });
+        }
+    }
+
+    private boolean fetchAny(List<Item> items) throws InterruptedException {
+        Optional<ClusterNode> node = selectNode();
+        Optional<Item> item = selectAny(items);
+        return node.isPresent() && item.isPresent() && client.fetch(node.get(), item.get());
+    }
+
+    private void fetchRange() throws InterruptedException {
+        Optional<ClusterNode> node = selectNode();
+        Optional<Item> file = selectAny(savedFiles);
+        if (node.isPresent() && file.isPresent()) {
+            int offset = random.nextInt(file.get().sizeBytes());
+            int length = 1 + random.nextInt(file.get().sizeBytes() - offset);
+            client.fetchRange(node.get(), file.get(), offset, length);
+        }
+    }
+
+    private Item createChunk() {
+        Item chunk = Item.createChunk(random.nextLong());
+        traceScanner.addItem(chunk);
+        return chunk;
+    }
+
+    private void sampleLoad() {
+        double loadAverage = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
+        history.append(new Event.LoadSample(history.getTimeMicros(), loadAverage));
+    }
+
+    private Optional<ClusterNode> selectNode() {
+        return selectAny(nodes.get().stream().filter(node -> !node.crashed()).toList());
+    }
+
+    private <T> Optional<T> selectAny(List<T> candidates) {
+        List<T> snapshot = List.copyOf(candidates);
+        return snapshot.isEmpty() ? Optional.empty() : Optional.of(snapshot.get(random.nextInt(snapshot.size())));
+    }
+
+    private void schedule(double ratePerSecond, Action action) {
+        long periodNanos = (long) (1e9 / ratePerSecond);
+        var _ = timer.scheduleAtFixedRate(
+                () -> clients.execute(() -> runAction(action)), 0, periodNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void runAction(Action action) {
+        try {
+            action.run();
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            history.append(new Event.ScenarioFailure("a client failed: " + e));
+        }
+    }
+}

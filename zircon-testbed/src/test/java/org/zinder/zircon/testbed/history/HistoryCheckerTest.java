@@ -1,0 +1,124 @@
+package org.zinder.zircon.testbed.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.testbed.history.Event.Answer;
+import org.zinder.zircon.testbed.history.Event.Operation;
+import org.zinder.zircon.testbed.history.Event.Request;
+
+/** Adds events to a valid history, in which chunk "a" is acknowledged at 1 s and three nodes fail from 10 to 20 s. */
+class HistoryCheckerTest {
+    private static final Path FIXTURE = Path.of("src/test/resources/fixtures/history-v1.jsonl");
+    private static final int HEALTHY_NODE = 0;
+    private static final int CUT_OFF_NODE = 1;
+    private static final int PAUSED_NODE = 2;
+    private static final int KILLED_NODE = 3;
+    private static final Answer FOUND = new Answer(200, true, false, "a", "a", "");
+    private static final Answer NOT_FOUND = new Answer(404, true, false, "", "", "");
+    private static final Answer RETRY_LATER = new Answer(503, true, true, "", "", "");
+    private static final Answer NO_ANSWER = new Answer(Answer.NO_STATUS, false, false, "", "", "");
+
+    private final List<Event> events = new ArrayList<>(History.readEvents(FIXTURE));
+
+    HistoryCheckerTest() throws IOException {}
+
+    @Test
+    void acceptsAndReportsVersionOneFixture() {
+        assertThat(HistoryReport.formatReport(events, HistoryChecker.findViolations(events)))
+                .containsPattern("read-back .* 1/1 +500 +500")
+                .doesNotContain("BROKEN");
+    }
+
+    @Test
+    void rejectsFileThatIsNoHistory(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("notes.txt"), "notes\n");
+
+        assertThatIllegalArgumentException().isThrownBy(() -> History.readEvents(file));
+    }
+
+    @Test
+    void detectsWrongBytesEvenAtFaultyNode() {
+        assertThat(checkWith(createFetch(PAUSED_NODE, 11_000, 100, new Answer(200, true, false, "a", "b", ""))))
+                .containsExactly(Promise.VERIFIED_BYTES);
+    }
+
+    @Test
+    void allowsNotFoundOnlyForFetchThatBeganBeforeAcknowledgement() {
+        assertThat(checkWith(createFetch(HEALTHY_NODE, 999, 2_000, NOT_FOUND))).isEmpty();
+        assertThat(checkWith(createFetch(CUT_OFF_NODE, 11_000, 100, NOT_FOUND)))
+                .containsExactly(Promise.NO_FALSE_NOT_FOUND);
+    }
+
+    @Test
+    void detectsOneMissingCopyAtAcknowledgement() {
+        assertThat(checkWith(new Event.CopiesAtAcknowledgement("a", 11))).containsExactly(Promise.ACK_AFTER_K);
+    }
+
+    @Test
+    void detectsItemThatIsNotReadBackOrOnNoDisk() {
+        Answer saved = new Answer(201, true, false, "b", "b", "");
+
+        assertThat(checkWith(new Request(Operation.PUBLISH_FILE, HEALTHY_NODE, "b", 0, 1, saved)))
+                .containsExactly(Promise.DURABLE);
+        assertThat(checkWith(new Event.CopiesAtEnd("a", 0))).containsExactly(Promise.DURABLE);
+    }
+
+    @Test
+    void allowsLateAnswerOnlyFromPausedNode() {
+        assertThat(checkWith(createFetch(PAUSED_NODE, 11_000, 9_000, RETRY_LATER)))
+                .isEmpty();
+        assertThat(checkWith(createFetch(CUT_OFF_NODE, 11_000, 5_001, RETRY_LATER)))
+                .containsExactly(Promise.ANSWER_WITHIN_5_S);
+    }
+
+    @Test
+    void requiresDocumentedAnswerFromRunningNode() {
+        assertThat(checkWith(createFetch(KILLED_NODE, 11_000, 1, NO_ANSWER))).isEmpty();
+        for (Answer answer : List.of(
+                NO_ANSWER, new Answer(500, true, false, "", "", ""), new Answer(503, true, false, "", "", ""))) {
+            assertThat(checkWith(createFetch(CUT_OFF_NODE, 11_000, 1, answer))).containsExactly(Promise.DEFINED_ANSWER);
+        }
+    }
+
+    @Test
+    void allowsOneRefusalInOneHundredFetches() {
+        Request refusal = createFetch(HEALTHY_NODE, 11_000, 100, RETRY_LATER);
+        events.addAll(Collections.nCopies(98, createFetch(HEALTHY_NODE, 11_000, 100, FOUND)));
+        assertThat(checkWith(refusal)).containsExactly(Promise.AVAILABLE);
+
+        events.add(createFetch(HEALTHY_NODE, 11_000, 100, FOUND));
+        assertThat(checkWith(refusal)).isEmpty();
+    }
+
+    @Test
+    void reportsTraces() {
+        assertThat(checkWith(new Event.TraceScan(1, List.of("node.log: a")))).containsExactly(Promise.NO_TRACES);
+    }
+
+    @Test
+    void rejectsRunThatFailedOrSavedNothing() {
+        assertThat(checkWith(new Event.ScenarioFailure("timeout"))).containsExactly(Promise.COMPLETE_RUN);
+        assertThat(HistoryChecker.findViolations(events.subList(0, 2))).containsOnlyKeys(Promise.COMPLETE_RUN);
+    }
+
+    private Set<Promise> checkWith(Event event) {
+        List<Event> extended = new ArrayList<>(events);
+        extended.add(event);
+        return HistoryChecker.findViolations(extended).keySet();
+    }
+
+    private static Request createFetch(int node, long startMillis, long durationMillis, Answer answer) {
+        return new Request(
+                Operation.FETCH_CHUNK, node, "a", startMillis * 1_000, (startMillis + durationMillis) * 1_000, answer);
+    }
+}
