@@ -48,7 +48,7 @@ public final class Client {
     }
 
     public void onGuardsChanged() {
-        pool.maintainSoon();
+        pool.shortenBuildPause();
     }
 
     public void onNetworkGrown() {
@@ -94,5 +94,8 @@ public final class Client {
         }
         waitingSessions.removeIf(session -> !session.hasQueuedTasks());
         waitingSessions.forEach(Session::watchProgress);
+        if (!waitingSessions.isEmpty() && !pool.hasTwoExitColors()) {
+            pool.shortenBuildPause();
+        }
     }
 }

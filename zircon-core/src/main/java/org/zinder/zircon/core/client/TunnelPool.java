@@ -28,6 +28,12 @@ final class TunnelPool implements Tunnel.Listener {
 
     private static final int REMEMBERED_FAILURE_COUNT = 16;
 
+    /** After this many failures in a row, tunnels are built one at a time. */
+    private static final int MAX_PARALLEL_FAILURES = 6;
+
+    /** The longest pause between builds while a request waits for its first tunnel. */
+    private static final long MAX_DEMANDED_PAUSE_NANOS = 1_000_000_000;
+
     /** Enough tunnels that no file has used, to stripe the next file over all guards. */
     static final int STRIPE_WIDTH = 4;
 
@@ -58,6 +64,7 @@ final class TunnelPool implements Tunnel.Listener {
     private final List<Peer> buildingGuards = new ArrayList<>(0);
     private final List<Peer> failedGuards = new ArrayList<>(0);
     private long buildAfterNanos;
+    private int consecutiveFailureCount;
 
     /** {@code capacityListener} runs when a queued request may have become sendable. */
     TunnelPool(Host host, Tunnels tunnels, Counters counters, Runnable capacityListener) {
@@ -66,7 +73,7 @@ final class TunnelPool implements Tunnel.Listener {
         this.counters = counters;
         this.capacityListener = capacityListener;
         this.buildBudget = new TokenBucket(host.scheduler(), BUILD_BURST, BUILDS_PER_SECOND);
-        this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(4), host.random());
+        this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(30), host.random());
         this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintain);
     }
 
@@ -91,6 +98,12 @@ final class TunnelPool implements Tunnel.Listener {
 
     void maintainSoon() {
         maintenanceAlarm.runWithin(0);
+    }
+
+    /** Ends a long pause after failures, because a new guard has linked or a request has no tunnel. */
+    void shortenBuildPause() {
+        buildAfterNanos = Math.min(buildAfterNanos, host.scheduler().getNanoTime() + MAX_DEMANDED_PAUSE_NANOS);
+        maintainSoon();
     }
 
     void expireAllSoon() {
@@ -131,6 +144,9 @@ final class TunnelPool implements Tunnel.Listener {
             maintenanceAlarm.runWithin(DRAIN_INTERVAL);
         }
         while (countMissing() > buildingGuards.size() && active.size() + buildingGuards.size() < MAX_COUNT) {
+            if (consecutiveFailureCount >= MAX_PARALLEL_FAILURES && !buildingGuards.isEmpty()) {
+                return;
+            }
             long waitNanos = buildAfterNanos - host.scheduler().getNanoTime();
             Peer guard = waitNanos > 0 ? null : selectGuard();
             if (guard == null || !buildBudget.tryAcquire()) {
@@ -212,6 +228,7 @@ final class TunnelPool implements Tunnel.Listener {
         maintainSoon();
         if (channel == null) {
             counters.increment(Counters.Event.TUNNEL_BUILD_FAILURES);
+            consecutiveFailureCount++;
             failedGuards.add(guard);
             if (failedGuards.size() > REMEMBERED_FAILURE_COUNT) {
                 failedGuards.removeFirst();
@@ -224,6 +241,7 @@ final class TunnelPool implements Tunnel.Listener {
         failedGuards.removeIf(failed -> failed == guard || failed.isClosed());
         backoff.reset();
         buildAfterNanos = 0;
+        consecutiveFailureCount = 0;
         Tunnel tunnel = new Tunnel(host.scheduler(), channel, INITIAL_FETCH_WINDOW, this);
         active.add(tunnel);
         expireSurplus();

@@ -17,10 +17,10 @@ import org.zinder.zircon.core.support.TokenBucket;
 
 /** Opens links at a bounded rate, shares concurrent dials to one node, and remembers which nodes did not answer. */
 public final class Dialer {
-    /** The dial budget: a burst large enough to join, then 240 a minute. A dial past the budget fails at once. */
+    /** The dial budget: a burst large enough to join, then 60 a minute. A dial past the budget fails at once. */
     private static final int DIAL_BURST = 240;
 
-    private static final int DIALS_PER_SECOND = 4;
+    private static final int DIALS_PER_SECOND = 1;
 
     /** Optional links leave this part of the budget to ring links, guards and tunnels. */
     private static final int RESERVED_DIALS = 80;

@@ -26,7 +26,7 @@ final class Forwarder {
     private static final double REROUTES_PER_REQUEST = 0.2;
 
     private static final int REROUTE_BURST = 100;
-    private static final int REROUTES_PER_SECOND = 10;
+    private static final int REROUTES_PER_SECOND = 1;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(30);
 

@@ -19,11 +19,17 @@ import org.zinder.zircon.core.model.Opaque;
 final class SegmentTable {
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(6);
 
-    /** A relay that is silent for this long beyond the usual acknowledgement timeout is given up. */
-    private static final long OPEN_SLACK_NANOS = 100_000_000;
+    /**
+     * A relay that is silent for this long beyond the usual acknowledgement timeout is given up. The slack doubles with
+     * each such relay and shrinks with each success, because on overloaded machines every retry adds to the overload.
+     */
+    private static final long MIN_OPEN_SLACK_NANOS = 100_000_000;
+
+    private static final long MAX_OPEN_SLACK_NANOS = 3_200_000_000L;
 
     private final Map<Segment.Key, Segment> segments = new HashMap<>();
     private final Set<Opaque> carriedOffers = new HashSet<>();
+    private long openSlackNanos = MIN_OPEN_SLACK_NANOS;
 
     /** Follows a request to open the next hop. Exactly one of the two methods is called, unless it is cancelled. */
     interface OpenListener {
@@ -78,12 +84,13 @@ final class SegmentTable {
         PendingRequest request = peer.requestAcknowledged(
                 query,
                 TrafficClass.CONTROL,
-                peer.getRoundTripNanos() + OPEN_SLACK_NANOS,
+                peer.getRoundTripNanos() + openSlackNanos,
                 OPEN_TIMEOUT,
                 new ResponseListener() {
                     @Override
                     public void onAnswer(Answer answer, boolean accepted) {
                         if (answer instanceof Answer.TunnelOpened(Opaque handshakeAnswer)) {
+                            openSlackNanos = Math.max(MIN_OPEN_SLACK_NANOS, openSlackNanos * 3 / 4);
                             listener.onOpened(handshakeAnswer);
                         } else {
                             listener.onOpenFailed(accepted);
@@ -92,6 +99,7 @@ final class SegmentTable {
 
                     @Override
                     public void onAcknowledgementMissed() {
+                        openSlackNanos = Math.min(MAX_OPEN_SLACK_NANOS, openSlackNanos * 2);
                         listener.onOpenFailed(false);
                     }
                 });
