@@ -23,7 +23,7 @@ final class Download {
     private final UserRequest request;
     private final Supplier<ChunkKey> keySupplier;
     private final ChunkSession session;
-    private final StripeWindow window;
+    private StripeWindow window;
     private final Set<ChunkKey> missingFirstMegabyteKeys = new HashSet<>();
     private int addedStripeCount;
     private boolean indexLoaded;
@@ -42,6 +42,7 @@ final class Download {
 
     /** The root lists the first stripes, and the index blocks, which load meanwhile, list the others. */
     void fetchVideo() {
+        window = new StripeWindow(session, VIDEO_LAYOUT.getBlockCount(0));
         fetchRoot(keySupplier.get(), 1, () -> {
             addVideoStripes();
             new StripeWindow(session).fetchAll(createStripes((int) VIDEO_LAYOUT.getBlockCount(1)), state -> {
@@ -83,7 +84,7 @@ final class Download {
     private void addVideoStripes() {
         long stripeCount = VIDEO_LAYOUT.getStripeCount(0);
         long knownCount = indexLoaded ? stripeCount : VIDEO_LAYOUT.getLeadingStripeCount();
-        while (addedStripeCount < knownCount && window.getStripeCount() < StripeWindow.MAX_STRIPE_COUNT) {
+        while (addedStripeCount < knownCount && window.hasCapacity()) {
             long remainingCount = VIDEO_LAYOUT.getBlockCount(0) - (long) addedStripeCount * Stripe.MAX_DATA_COUNT;
             Stripe stripe = createStripes((int) Math.min(Stripe.MAX_DATA_COUNT, remainingCount))
                     .getFirst();
