@@ -78,6 +78,13 @@ traffic, which a node needs in order to advertise its capacity.
 | Least-squares spacing, largest cluster, short train after a miss | 1.5 Mbit/s: 174 to 179 kB/s used (178 is exact). 20 Mbit/s: 2.05 to 2.68 MB/s (2.375 is exact). |
 | The same on an overloaded machine | Clusters formed at the receiver's processing speed, and on links that were limited by their window. Samples above 25 MB/s are now ignored, trains use idle links, a cluster must be a majority, and a receiver whose event loop lags does not report. |
 
+## Overload at a seed
+
+With 1,000 nodes joining through 4 seeds on an overloaded machine, a seed lost all its links and did not recover. Its
+socket held 7.5 MB, of which it read 64 datagrams per wakeup, so every datagram was older than the dial timeout. The
+receive buffer is now 1 MiB, one wakeup drains it, and at most 16 handshakes start per batch. That run has not been
+repeated with this change.
+
 ## CPU and memory
 
 One chunk costs about 0.5 ms of CPU at both ends together on loopback, and 1.35 ms with the impairment, JIT compilation

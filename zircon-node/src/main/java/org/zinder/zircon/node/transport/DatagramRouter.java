@@ -21,11 +21,18 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DatagramRouter.class);
 
+    /**
+     * A handshake costs milliseconds. The busier the event loop, the rarer its batches of reads, so this sheds dials
+     * before they can starve the open links.
+     */
+    private static final int MAX_ADMISSIONS_PER_BATCH = 16;
+
     private final LinkContext linkContext;
     private final CodecPair codecs;
     private final Admission admission;
     private final TrafficMeter meter;
     private @Nullable Consumer<Link> acceptor;
+    private int batchAdmissionCount;
 
     /** Set while the acceptor's codec reads the first datagram of this link. */
     private @Nullable QuicLink admittedLink;
@@ -66,6 +73,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        batchAdmissionCount = 0;
         codecs.onReadComplete();
     }
 
@@ -80,11 +88,13 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     private void admit(long id, DatagramPacket packet) {
         Consumer<Link> currentAcceptor = acceptor;
         if (currentAcceptor == null
+                || batchAdmissionCount >= MAX_ADMISSIONS_PER_BATCH
                 || !admission.isValidInitial(packet.content(), id)
                 || !linkContext.links().canAccept(packet.sender())) {
             return;
         }
         admission.recordAdmission(id);
+        batchAdmissionCount++;
         Consumer<@Nullable Link> callback = link -> {
             if (link != null) {
                 currentAcceptor.accept(link);

@@ -14,11 +14,14 @@ import java.net.InetSocketAddress;
 
 /** Opens a node's UDP socket. */
 final class UdpSockets {
-    /** Absorbs the bursts of many peers while the event loop is busy. The kernel may grant less. */
-    private static final int SOCKET_BUFFER_BYTES = 4 << 20;
+
+    private static final int SEND_BUFFER_BYTES = 4 << 20;
+
+    /** Small enough that one wakeup drains it, so that an overloaded node drops datagrams and never reads stale ones. */
+    private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
 
     private static final int MAX_DATAGRAM_BYTES = 1536;
-    private static final int MAX_READS_PER_WAKEUP = 64;
+    private static final int MAX_READS_PER_WAKEUP = 2048;
 
     private UdpSockets() {}
 
@@ -28,15 +31,15 @@ final class UdpSockets {
                 .group(eventLoop)
                 .channel(EventLoops.getDatagramChannelType(eventLoop))
                 .option(ChannelOption.AUTO_READ, false)
-                .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-                .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+                .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+                .option(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new FixedRecvByteBufAllocator(MAX_DATAGRAM_BYTES).maxMessagesPerRead(MAX_READS_PER_WAKEUP))
                 // The pacer bounds the backlog. A change of writability would make the codecs visit every link.
                 .option(
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
-                        new WriteBufferWaterMark(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES))
+                        new WriteBufferWaterMark(SEND_BUFFER_BYTES, SEND_BUFFER_BYTES))
                 .handler(new ChannelInboundHandlerAdapter())
                 .bind(address)
                 .awaitUninterruptibly();

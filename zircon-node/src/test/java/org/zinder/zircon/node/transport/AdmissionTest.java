@@ -21,6 +21,9 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.node.transport.TestNetwork.Node;
@@ -111,6 +114,21 @@ class AdmissionTest {
                 .isEmpty();
         assertThat(network.dial(network.startNode(), acceptor.transport().getLocalAddress()))
                 .isPresent();
+    }
+
+    @Test
+    void simultaneousDialsBeyondOneBatchAllSucceed() throws Exception {
+        Node acceptor = network.startNode();
+        Node dialer = network.startNode();
+        network.connect(dialer, acceptor);
+        BlockingQueue<Boolean> results = new LinkedBlockingQueue<>();
+        int dialCount = 24;
+        network.run(() -> IntStream.range(0, dialCount)
+                .forEach(index -> dialer.transport()
+                        .dial(acceptor.transport().getLocalAddress(), link -> results.add(link != null))));
+        for (int index = 0; index < dialCount; index++) {
+            assertThat(take(results)).isTrue();
+        }
     }
 
     private static ByteBuf createInitial(int version, byte[] destinationId) {
