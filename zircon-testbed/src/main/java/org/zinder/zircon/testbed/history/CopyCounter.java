@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,7 @@ final class CopyCounter {
      */
     static int countCopies(List<ClusterNode> nodes, Item chunk, int replicaCount) throws IOException {
         long[] slotCounts = nodes.stream().mapToLong(CopyCounter::countSlots).toArray();
-        ByteBuffer content = ByteBuffer.wrap(chunk.generateContent());
+        byte[] content = chunk.generateContent();
         int copyCount = countCopies(nodes, slotCounts, RECENT_SLOT_COUNT, content);
         return copyCount >= replicaCount ? copyCount : countCopies(nodes, slotCounts, Long.MAX_VALUE, content);
     }
@@ -40,19 +41,19 @@ final class CopyCounter {
         Map<String, Integer> copyCounts = new HashMap<>();
         for (ClusterNode node : nodes) {
             Set<String> keys = new HashSet<>();
-            visitSlots(node, 0, countSlots(node), chunk -> keys.add(Item.computeDigest(chunk.array())));
+            visitSlots(node, 0, countSlots(node), chunk -> keys.add(Item.computeDigest(chunk)));
             keys.forEach(key -> copyCounts.merge(key, 1, Integer::sum));
         }
         return copyCounts;
     }
 
-    private static int countCopies(List<ClusterNode> nodes, long[] slotCounts, long slotLimit, ByteBuffer content)
+    private static int countCopies(List<ClusterNode> nodes, long[] slotCounts, long slotLimit, byte[] content)
             throws IOException {
         Set<Integer> holders = new HashSet<>();
         for (int i = 0; i < slotCounts.length; i++) {
             ClusterNode node = nodes.get(i);
             visitSlots(node, Math.max(0, slotCounts[i] - slotLimit), slotCounts[i], chunk -> {
-                if (chunk.equals(content)) {
+                if (Arrays.equals(chunk, content)) {
                     holders.add(node.index());
                 }
             });
@@ -60,13 +61,13 @@ final class CopyCounter {
         return holders.size();
     }
 
-    private static void visitSlots(ClusterNode node, long firstSlot, long endSlot, Consumer<ByteBuffer> visitor)
+    private static void visitSlots(ClusterNode node, long firstSlot, long endSlot, Consumer<byte[]> visitor)
             throws IOException {
-        ByteBuffer chunk = ByteBuffer.allocate(Item.CHUNK_BYTES);
+        byte[] chunk = new byte[Item.CHUNK_BYTES];
         try (FileChannel file = FileChannel.open(getSlotFile(node))) {
             for (long slot = endSlot - 1; slot >= firstSlot; slot--) {
-                if (file.read(chunk.clear(), slot * SLOT_BYTES + SLOT_HEADER_BYTES) == Item.CHUNK_BYTES) {
-                    visitor.accept(chunk.flip());
+                if (file.read(ByteBuffer.wrap(chunk), slot * SLOT_BYTES + SLOT_HEADER_BYTES) == Item.CHUNK_BYTES) {
+                    visitor.accept(chunk);
                 }
             }
         } catch (NoSuchFileException e) {
