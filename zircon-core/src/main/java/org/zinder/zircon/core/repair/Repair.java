@@ -154,7 +154,7 @@ public final class Repair {
         if (authoritative && !sync.isFullySynced()) {
             retryBackoff.reset();
             reconcileWithin(SYNC_DELAY);
-        } else if ((arrived != 0 && context.getNanoTime() < formationEndNanos)
+        } else if ((arrived != 0 && (context.getNanoTime() < formationEndNanos || getBacklogCount() > 0))
                 || (arrived & view.selectNodes(this::isRelevant)) != 0
                 || (departed & previous.selectNodes(this::isRelevant)) != 0
                 || view.getRadius(NeighborView.SELF_INDEX) != previous.getRadius(NeighborView.SELF_INDEX)) {

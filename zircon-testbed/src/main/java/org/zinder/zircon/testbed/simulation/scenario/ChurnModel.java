@@ -44,16 +44,21 @@ public enum ChurnModel {
         };
     }
 
-    /** The rest of the session of a node that is online at a random moment. Long sessions are met more often. */
-    double drawRemainingSessionSeconds(RandomGenerator random) {
-        double endSeconds = -STATIONARY_AFTER_SECONDS;
+    /** The session of a node that is online at a random moment. Long sessions are met more often. */
+    Session drawCurrentSession(RandomGenerator random) {
+        double startSeconds = -STATIONARY_AFTER_SECONDS;
+        double endSeconds = startSeconds;
         while (endSeconds < 0) {
+            startSeconds = endSeconds;
             endSeconds += drawSessionSeconds(random);
         }
-        return endSeconds;
+        return new Session(-startSeconds, endSeconds);
     }
 
     double drawAbsenceSeconds(RandomGenerator random) {
         return MEAN_ABSENCE_SECONDS * random.nextExponential();
     }
+
+    /** The two parts are correlated: a node that has stayed long tends to stay longer. */
+    record Session(double ageSeconds, double remainingSeconds) {}
 }

@@ -7,11 +7,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Neighbor;
@@ -94,16 +94,19 @@ final class DiskHistory {
         this.replicaCount = replicaCount;
     }
 
-    /** Fills the disks of {@code ringNodes}, which include {@code absentNodes}. */
+    /** Fills the disks of {@code ringNodes}, of which those without an entry in {@code sessions} are absent. */
     void preloadDisks(
-            List<SimulatedNode> ringNodes, Set<SimulatedNode> absentNodes, ChurnModel churn, RandomGenerator random) {
+            List<SimulatedNode> ringNodes,
+            Map<SimulatedNode, ChurnModel.Session> sessions,
+            ChurnModel churn,
+            RandomGenerator random) {
         double archiveBytes =
                 (double) chunks.size() * Archive.getCostBytes(chunks.getFirst().getKey());
         List<Past> ring = new ArrayList<>();
         for (SimulatedNode node : ringNodes) {
             double ringShare = RANGE_FILL_SHARE * node.getChunkStore().getCapacityBytes() / archiveBytes;
             radii.put(node.getMember().id(), (long) (ringShare * Locations.RING_SIZE / 2));
-            ring.add(drawPast(node, !absentNodes.contains(node), churn, random));
+            ring.add(drawPast(node, sessions.get(node), churn, random));
         }
         ring.sort(Comparator.comparingLong(past -> past.getMember().getLocation()));
         for (int step = STEP_COUNT - 1; step >= 0; step--) {
@@ -118,12 +121,13 @@ final class DiskHistory {
     }
 
     /** A node that left for good is modelled as an earlier owner of the location of its replacement. */
-    private static Past drawPast(SimulatedNode node, boolean online, ChurnModel churn, RandomGenerator random) {
+    private static Past drawPast(
+            SimulatedNode node, ChurnModel.@Nullable Session session, ChurnModel churn, RandomGenerator random) {
         long onlineSteps = 0;
         long replacedSteps = 0;
-        double endSeconds = online ? 0 : churn.drawAbsenceSeconds(random);
-        // In a stationary process the age of a session has the distribution of its remainder.
-        double sessionSeconds = online ? churn.drawRemainingSessionSeconds(random) : churn.drawSessionSeconds(random);
+        double endSeconds = session != null ? 0 : churn.drawAbsenceSeconds(random);
+
+        double sessionSeconds = session != null ? session.ageSeconds() : churn.drawSessionSeconds(random);
         while (endSeconds < STEP_COUNT * STEP_SECONDS) {
             double startSeconds = endSeconds + sessionSeconds;
             int earliestStep = (int) (startSeconds / STEP_SECONDS);

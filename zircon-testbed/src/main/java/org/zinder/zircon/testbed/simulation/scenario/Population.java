@@ -2,8 +2,11 @@ package org.zinder.zircon.testbed.simulation.scenario;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -36,6 +39,7 @@ final class Population {
     private final int seedCount;
     private final List<SimulatedNode> initialNodes;
     private final List<SimulatedNode> absentNodes;
+    private final Map<SimulatedNode, ChurnModel.Session> initialSessions = new HashMap<>();
     private final List<ArchiveChunkStore> stores = new ArrayList<>();
     private final Queue<Transition> transitions =
             new PriorityQueue<>(Comparator.comparingDouble(Transition::timeSeconds));
@@ -47,6 +51,7 @@ final class Population {
         this.random = network.getRandom().split();
         this.seedCount = Math.max(SimulatedNetwork.SEED_COUNT, options.nodeCount() / NODES_PER_SEED);
         this.initialNodes = createNodes(options.nodeCount());
+        initialNodes.forEach(node -> initialSessions.put(node, options.churn().drawCurrentSession(random)));
         this.absentNodes = createNodes(
                 (int) Math.round(options.nodeCount() * options.churn().getAbsentRatio()));
     }
@@ -57,7 +62,7 @@ final class Population {
                 network.getNodes().stream().filter(Population::canJoinRing).toList();
         if (options.churn() == ChurnModel.RETURNING) {
             new DiskHistory(archive, network.getReplicaCount())
-                    .preloadDisks(ringNodes, new HashSet<>(absentNodes), options.churn(), random);
+                    .preloadDisks(ringNodes, initialSessions, options.churn(), random);
         } else {
             Preloader.preloadArchive(archive, ringNodes, new HashSet<>(absentNodes), network.getReplicaCount());
         }
@@ -85,7 +90,8 @@ final class Population {
     void startChurn() {
         ChurnModel churn = options.churn();
         for (SimulatedNode node : initialNodes.subList(seedCount, initialNodes.size())) {
-            addTransition(node, churn.drawRemainingSessionSeconds(random), false);
+            addTransition(
+                    node, Objects.requireNonNull(initialSessions.get(node)).remainingSeconds(), false);
         }
         absentNodes.forEach(node -> addTransition(node, churn.drawAbsenceSeconds(random), true));
     }
