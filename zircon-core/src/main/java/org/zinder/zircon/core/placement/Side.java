@@ -49,10 +49,15 @@ record Side(List<Node> nodes) {
             }
             // Past the last midpoint, nodes that are not neighbors are closer too, and replace ranges that end.
             if (takeover >= nodes.getLast().midpoint() && countPreferredAt(takeover) >= quota) {
-                return replicaDistance;
+                return Math.min(replicaDistance, getMaxReplicaDistance());
             }
         }
-        return getHorizon();
+        return getMaxReplicaDistance();
+    }
+
+    /** Near the horizon most closer nodes are unknown, and pulling there would duplicate their copies. */
+    private long getMaxReplicaDistance() {
+        return getHorizon() == Long.MAX_VALUE ? Long.MAX_VALUE : getHorizon() / 4 * 3;
     }
 
     private int countPreferredAt(long distance) {

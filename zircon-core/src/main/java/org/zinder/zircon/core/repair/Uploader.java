@@ -24,8 +24,8 @@ import org.zinder.zircon.core.support.Counters;
  * transfer takes at that share, one after the other, so the limit holds however many neighbors ask.
  */
 public final class Uploader {
-    /** With packet headers and retransmissions this stays below the goal of a quarter. */
-    static final double UPLINK_SHARE = 0.22;
+    /** With packet headers, parity and retransmissions this stays below the goal of a quarter. */
+    static final double UPLINK_SHARE = 0.2;
 
     static final int MAX_QUEUED_PER_NEIGHBOR = 2;
 

@@ -16,7 +16,7 @@ class ChurnModelTest {
         SplittableRandom random = new SplittableRandom(1);
         int departureCount = 0;
         for (int index = 0; index < SAMPLE_COUNT; index++) {
-            for (double seconds = model.drawRemainingSessionSeconds(random);
+            for (double seconds = model.drawCurrentSession(random).remainingSeconds();
                     seconds < 3600;
                     seconds += model.drawSessionSeconds(random)) {
                 departureCount++;
