@@ -47,5 +47,9 @@ Four processes of 250 nodes on the `reference` profile, which got 7 to 10 cores 
    event loops saturated, and the network did not recover in the three minutes after the last join: 29 nodes were ready,
    and each second 640 tunnel builds failed, 2,000 requests were rerouted and 490 links were dialed. The retries alone
    kept the processes saturated. Resident memory was 14 MiB and descriptors were 11 per node.
+3. **400 nodes in two processes, 3.5 joins a second, no path caches.** All were ready after 274 s, and used 1.8 cores in all and
+   16 MiB each when idle. At 40 chunk fetches a second and one document every 10 s, the processes went from 4 to 11 cores
+   within 40 s, and the share of fetches within 5 s fell from 64% to 0. The preload and the run caused 105,000 reroutes
+   and 18,000 dials. All nodes were ready again after the load ended, and no answer was wrong.
 
 The join rate must therefore leave the hosts idle time: about 0.25 joins a second for each core.

@@ -9,6 +9,7 @@ import org.zinder.zircon.testbed.bench.BenchReport.Latencies;
 /** The text form of a report. */
 record ReportFormatter(BenchReport report) {
     private static final int MIN_P99_SAMPLE_COUNT = 1000;
+    private static final double PROMISED_SHARE = 0.99;
     private static final int MAX_LISTED_EVENTS = 10;
     private static final double BYTES_PER_MEBIBYTE = 1 << 20;
 
@@ -26,6 +27,7 @@ record ReportFormatter(BenchReport report) {
         lines.add("");
         addEvents(lines);
         addCost(lines);
+        addMissedPromises(lines);
         addIntegrity(lines);
         return String.join(System.lineSeparator(), lines);
     }
@@ -86,13 +88,24 @@ record ReportFormatter(BenchReport report) {
                 cost.peakProcessResidentBytes() / BYTES_PER_MEBIBYTE));
     }
 
+    private void addMissedPromises(List<String> lines) {
+        for (BenchReport.Phase phase : report.phases()) {
+            if (phase.latencies().stream()
+                    .anyMatch(row ->
+                            row.kind().equals(LatencyTable.ALL_CHUNKS) && row.shareWithin5Seconds() < PROMISED_SHARE)) {
+                lines.add("MISSED in phase " + phase.name() + ": under 99% of chunk fetches finished within 5 s");
+            }
+        }
+    }
+
     private void addIntegrity(List<String> lines) {
         BenchReport.Integrity integrity = report.integrity();
         lines.add("Items acknowledged: " + integrity.acknowledgedCount() + ", read back: " + integrity.verifiedCount()
                 + ", not tried: " + integrity.unverifiedCount());
         report.warnings().forEach(warning -> lines.add("Warning: " + warning));
-        lines.add((report.passed() ? "PASSED" : "FAILED") + ": wrong bytes " + integrity.wrongBytesCount()
-                + ", false not-found " + integrity.falseNotFoundCount() + ", lost " + integrity.lostCount());
+        lines.add(
+                "Integrity " + (report.passed() ? "PASSED" : "FAILED") + ": wrong bytes " + integrity.wrongBytesCount()
+                        + ", false not-found " + integrity.falseNotFoundCount() + ", lost " + integrity.lostCount());
     }
 
     private static String formatLatencies(String label, Latencies row) {

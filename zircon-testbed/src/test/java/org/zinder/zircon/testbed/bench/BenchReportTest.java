@@ -57,6 +57,7 @@ class BenchReportTest {
                         new Latencies("all-chunks", 100, 1, 0, 9, 50L, 95L, 99L, null, 0.99),
                         new Latencies("all-chunks", 100, 0, 2, 0, 50L, 95L, null, null, 0.98));
         assertThat(report.passed()).isTrue();
+        assertThat(report.formatText()).contains("MISSED in phase cut").doesNotContain("MISSED in phase steady");
     }
 
     @Test
