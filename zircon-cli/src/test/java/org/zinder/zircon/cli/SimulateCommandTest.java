@@ -51,6 +51,18 @@ class SimulateCommandTest {
     }
 
     @Test
+    void reportsOfFormatOneCanBePlottedOverTheirSize() throws Exception {
+        Path fixture = Path.of(SimulateCommandTest.class
+                .getResource("/simulation-report-v1.json")
+                .toURI());
+
+        assertThat(runCommand("plot", fixture.toString(), "--over", "nodeCount", "--fields", "meanHopCount"))
+                .isZero();
+
+        assertThat(output.toString()).contains("mean hop count", "<circle");
+    }
+
+    @Test
     void badInputIsRefusedWithItsCause() throws IOException {
         assertThat(runCommand("simulate", "storm")).isEqualTo(2);
         assertThat(runCommand("simulate", "steady", "--nodes", "8")).isEqualTo(2);

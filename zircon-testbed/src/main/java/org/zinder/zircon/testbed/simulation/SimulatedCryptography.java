@@ -46,7 +46,7 @@ public final class SimulatedCryptography implements Cryptography {
 
     /** The nodes that get an offer from its reader handle the reader's address, if the handshake finishes. */
     static void noteOfferSent(Opaque offer, SimulatedNode sender, SimulatedNode receiver) {
-        if (offer instanceof Offer sent && sent.reader == sender) {
+        if (offer instanceof Offer sent && sent.reader.equals(sender)) {
             sent.firstNodes.add(receiver);
         }
     }

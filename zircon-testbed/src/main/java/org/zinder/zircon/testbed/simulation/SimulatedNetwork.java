@@ -228,12 +228,13 @@ public final class SimulatedNetwork implements AutoCloseable {
     /** Runs until every running node reports that it is ready, or throws after {@code timeout}. */
     public void runUntilReady(Duration timeout) {
         long deadlineNanos = getNanoTime() + timeout.toNanos();
-        for (List<SimulatedNode> unready; !(unready = getUnreadyNodes()).isEmpty(); runFor(GROWTH_STEP)) {
+        for (List<SimulatedNode> unready = getUnreadyNodes(); !unready.isEmpty(); unready = getUnreadyNodes()) {
             if (getNanoTime() >= deadlineNanos) {
                 throw new IllegalStateException(
                         unready.size() + " nodes are not ready " + describeTime() + "; " + unready.getFirst() + " has "
                                 + unready.getFirst().getProtocolNode().getStatus());
             }
+            runFor(GROWTH_STEP);
         }
     }
 

@@ -124,6 +124,6 @@ final class SimulatedTransport implements Transport {
 
     private boolean hasMapping(SimulatedNode dialer) {
         return mappingExpiryNanos.get(dialer.getIndex()) > process.getNanoTime()
-                || openLinks.stream().anyMatch(link -> link.remoteNode == dialer);
+                || openLinks.stream().anyMatch(link -> link.remoteNode.equals(dialer));
     }
 }

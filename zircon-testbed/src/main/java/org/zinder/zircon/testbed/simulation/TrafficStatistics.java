@@ -2,7 +2,6 @@ package org.zinder.zircon.testbed.simulation;
 
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -20,7 +19,7 @@ public final class TrafficStatistics {
     long untracedRequestCount;
     long repairBytes;
 
-    private final Map<Class<?>, Volume> volumeByType = new IdentityHashMap<>();
+    private final IdentityHashMap<Class<?>, Volume> volumeByType = new IdentityHashMap<>();
     private final long[] fetchCountByHopCount = new long[MAX_HOP_COUNT + 1];
     private long refusedMessageCount;
     private double maxRepairShare;

@@ -16,7 +16,7 @@ public final class ReportText {
         writer.appendLatencies("Whole run", report.latencies());
         writer.appendLatencies("Minute after the fault", report.faultMinuteLatencies());
         writer.appendLatencies("Cut-off readers", report.cutOffLatencies());
-        writer.appendTraffic(report.traffic(), report.parameters().durationMinutes() * 60);
+        writer.appendTraffic(report.traffic(), report.parameters().durationMinutes() * 60.0);
         return writer.text.toString();
     }
 
