@@ -26,11 +26,6 @@ final class Delivery extends ProcessEvent {
     }
 
     @Override
-    protected int prefetch(int depth) {
-        return receivingEnd.prefetch(depth) + (depth == 1 && message instanceof Message.Request ? 1 : 0);
-    }
-
-    @Override
     void handle() {
         receivingEnd.receive(this);
     }

@@ -89,11 +89,6 @@ final class NodeProcess implements Scheduler {
         }
 
         @Override
-        protected int prefetch(int depth) {
-            return depth == 1 && isRunning() && task != null ? task.getClass().hashCode() : 0;
-        }
-
-        @Override
         NodeProcess getProcess() {
             return NodeProcess.this;
         }

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
-import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Member;
@@ -154,9 +153,7 @@ final class SimulatedLink implements Link {
         int packetCount = PacketModel.getPacketCount(delivery.sizeBytes);
         long arrivalNanos = departureNanos + roundTripNanos / 2 + drawLossDelayNanos(packetCount);
         if (packetCount > 1) {
-            // A repair copy may leave far in the future, which must not move the congestion window's round.
-            long sendNanos = delivery.trafficClass == TrafficClass.REPAIR ? process.getNanoTime() : departureNanos;
-            arrivalNanos += getSlowStartDelayNanos(delivery.sizeBytes, sendNanos);
+            arrivalNanos += getSlowStartDelayNanos(delivery.sizeBytes, departureNanos);
         }
         if (delivery.trafficClass == TrafficClass.CONTROL) {
             arrivalNanos = Math.max(arrivalNanos, lastControlArrivalNanos + 1);
@@ -169,15 +166,6 @@ final class SimulatedLink implements Link {
         PacketModel.Path path = new PacketModel.Path(lossRate, process.uplink.lossBurstLength, roundTripNanos);
         return PacketModel.drawLossDelayNanos(
                 process.networkRandom, path, packetCount, process.uplink.getParityGroupSize());
-    }
-
-    /** Reads this end; then its process and listener; then what a reply to the message needs. */
-    int prefetch(int depth) {
-        return switch (depth) {
-            case 1 -> roundTripNanos;
-            case 2 -> (process.isRunning() ? 1 : 0) + (listener instanceof Peer ? 1 : 0);
-            default -> process.node.getIndex() + process.uplink.getQueuedBytes();
-        };
     }
 
     void receive(Delivery delivery) {

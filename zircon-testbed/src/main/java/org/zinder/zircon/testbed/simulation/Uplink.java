@@ -85,20 +85,22 @@ final class Uplink {
         return queuedBytes > MAX_SHORT_GROUP_BACKLOG_BYTES ? PacketModel.LONG_GROUP_SIZE : PacketModel.SHORT_GROUP_SIZE;
     }
 
-    int getQueuedBytes() {
-        return queuedBytes;
-    }
-
     private void transmitCopy(SimulatedLink link, Delivery delivery, RepairUploads.PendingPull pull, long costBytes) {
         double chunkCount = (double) costBytes / Chunk.SIZE_BYTES;
-        link.propagate(delivery, repairUploads.addCopy(pull, chargeTransmission(link, delivery, chunkCount)));
+        double wireBytes = chunkCount * getWireBytes(link, delivery);
+        long departureNanos = repairUploads.addCopy(pull, (long) (wireBytes * nanosPerByte));
+        // An unpaced copy may wait for minutes. It counts, and survives a crash, only once it has left.
+        process.schedule(departureNanos - process.getNanoTime(), () -> {
+            process.node.addRepairBytes((long) wireBytes);
+            link.propagate(delivery, process.getNanoTime());
+        });
     }
 
     private boolean transmitSmall(SimulatedLink link, Delivery delivery, long nowNanos) {
         if (smallBusyUntilNanos - nowNanos > MAX_SMALL_BACKLOG_NANOS) {
             return false;
         }
-        long durationNanos = chargeTransmission(link, delivery, 1);
+        long durationNanos = chargeTransmission(link, delivery);
         smallBusyUntilNanos = Math.max(smallBusyUntilNanos, nowNanos) + durationNanos;
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + durationNanos;
         link.propagate(delivery, smallBusyUntilNanos);
@@ -106,16 +108,19 @@ final class Uplink {
     }
 
     private void transmitChunk(SimulatedLink link, Delivery delivery) {
-        long durationNanos = chargeTransmission(link, delivery, 1);
+        long durationNanos = chargeTransmission(link, delivery);
         long earliestNanos = process.getNanoTime() + repairUploads.yieldUplink(durationNanos);
         busyUntilNanos = Math.max(busyUntilNanos, earliestNanos) + durationNanos;
         delivery.serializationNanos = (int) durationNanos;
         link.propagate(delivery, busyUntilNanos);
     }
 
-    private long chargeTransmission(SimulatedLink link, Delivery delivery, double weight) {
-        double wireBytes =
-                weight * PacketModel.getWireBytes(delivery.sizeBytes, getParityGroupSize()) / (1 - link.getLossRate());
+    private double getWireBytes(SimulatedLink link, Delivery delivery) {
+        return PacketModel.getWireBytes(delivery.sizeBytes, getParityGroupSize()) / (1 - link.getLossRate());
+    }
+
+    private long chargeTransmission(SimulatedLink link, Delivery delivery) {
+        double wireBytes = getWireBytes(link, delivery);
         if (delivery.trafficClass == TrafficClass.REPAIR) {
             process.node.addRepairBytes((long) wireBytes);
         }

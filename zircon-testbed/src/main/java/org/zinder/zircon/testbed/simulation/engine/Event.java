@@ -14,12 +14,4 @@ public abstract class Event {
     Event previous;
 
     protected abstract void run();
-
-    /**
-     * Reads an object that {@link #run} will need, {@code depth} references away from this event, and returns any value
-     * derived from it. Cache misses in a loop over many events overlap, whereas those inside one event do not.
-     */
-    protected int prefetch(int depth) {
-        return 0;
-    }
 }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shard {
     private static final int BUCKET_COUNT = 4096;
-    private static final int PREFETCH_DEPTH = 3;
 
     private final int index;
     private final long windowNanos;
@@ -29,10 +28,6 @@ public final class Shard {
     private long nowNanos;
     private long loadedEndNanos;
     private long eventCount;
-
-    /** Keeps the compiler from removing the prefetching reads. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSum;
 
     Shard(int index, long windowNanos, long windowIndex) {
         this.index = index;
@@ -94,7 +89,6 @@ public final class Shard {
     void runWindow(List<Shard> shards) {
         drainOutboxes(shards);
         loadBucket();
-        prefetchWindow();
         while (!windowKeys.isEmpty()) {
             Event event = windowEvents.get((int) windowKeys.dequeueLong());
             nowNanos = event.timeNanos;
@@ -115,10 +109,6 @@ public final class Shard {
                 outbox[index] = null;
                 movingEvents.add(event);
             }
-        }
-        // Another core wrote these events. A separate loop lets their cache misses overlap.
-        for (Event first : movingEvents) {
-            prefetchSum += (int) first.timeNanos;
         }
         for (Event first : movingEvents) {
             for (Event event = first, next; event != null; event = next) {
@@ -146,16 +136,6 @@ public final class Shard {
             Event loaded = movingEvents.removeLast();
             schedule(loaded, loaded.timeNanos);
         }
-    }
-
-    private void prefetchWindow() {
-        int sum = 0;
-        for (int depth = 1; depth <= PREFETCH_DEPTH; depth++) {
-            for (Event event : windowEvents) {
-                sum += event.prefetch(depth);
-            }
-        }
-        prefetchSum = sum;
     }
 
     private void addToWindow(Event event) {

@@ -1,0 +1,75 @@
+# A simulator for 40,000 nodes
+
+## Problem
+
+Routing decay, repair floods and crowds appear only at scale. The checks need many runs of 4 simulated hours at 40,000
+nodes. At 10,000 nodes and a quarter of the peak load the core sends 33,000 messages a simulated second, so the target
+size is about 130,000 a second and 1.9 billion a run. A failure must also repeat from its seed.
+
+All timings below come from a 32-core VM whose load average was between 50 and 190. They rank options. They do not
+predict an idle machine.
+
+## Engine
+
+| Option | Verdict |
+|---|---|
+| One event queue, one thread | About 9 µs a message (1,200 nodes, 230,000 messages and 2 s a simulated minute), so close to 5 hours a run. |
+| Optimistic parallel simulation | Not built. It needs rollback of the core's state, so the core would no longer be the production one. |
+| Events per packet and per keepalive | Not built. A chunk is 24 packets, and 5 million link ends would add 500,000 keepalives a second, four times all messages. |
+| **Conservative windows** | Chosen. No message takes under 20 ms, so nodes are independent for 20 ms. |
+
+There are always 64 shards, whatever the thread count, and a shard drains its inboxes in a fixed order. That gives equal
+results at any thread count with no tie-breaking key on the events. Threads claim their own shards first and then steal.
+The cost is a barrier 50 times a simulated second: when other processes take the cores, one descheduled thread stalls
+all. With 8 threads a minute of 10,000 nodes took between 4 and 13 s, and the join of 40,000 nodes did not finish in
+9 minutes at a load average of 80 to 100.
+
+## Where the time goes
+
+I expected the event queue to dominate. In the first profile (10,000 nodes) it took under 10%, and scans over all of a
+node's 150 peers took about 40%:
+
+| Scan | Share | Fix |
+|---|---|---|
+| Vote on the node's public address, for every lookup answer | 15% | Keep the result while it is unanimous. |
+| Find a closed link's tunnel hops; count a peer's tunnels | 9% | Skip when the peer's hold count rules them out. |
+| Select ring neighbors, list contacts | 17% | Location, color and contact are fields of the peer. |
+
+Together these cut a 2,500-node run from 229 to 178 s of CPU, one run each, with a byte-identical report. They were not
+timed one by one. What remains is flat, no method above 6%, and looks like memory latency. So the engine unlinks a
+cancelled timer at once (not timed by itself). Reading the links of a window's events in a loop before running them, so
+that the misses overlap, gained nothing and was removed: a minute of 3,000 nodes at 4,000 fetches a second took 27 s on
+one thread either way.
+
+## The archive
+
+427 million keys with 12 copies do not fit in memory. Ten sampled keys per node, each costing 35 MB, give the right disk
+use and repair bytes. Two things then go wrong:
+
+- Readers would ask for each of 400,000 keys six times in a path cache's ten minutes, and cold figures would be cache
+  hits. So each fetch asks for a new sibling of a sampled key, and the disk's wrapper maps it back.
+- A 35 MB message would either block the uplink for 14 s or cost 1,000 events. The uploader already holds a copy for as
+  long as its rate limit requires, so the simulator books the bytes as a fluid over that time, and delays the copy
+  only if the uplink could not have carried it. Counting a copy when it was queued made the unpaced control
+  show 8 MB/s on a 2.5 MB/s uplink; it now counts when it has left.
+
+Starting disks with exactly the replica sets was wrong for `returning` churn: 121 kB/s of repair in the first 20
+minutes, because no node had the displaced copies that it would have collected. `DiskHistory` replays two days first.
+
+## The link model
+
+The first model had a 32-packet initial window and retransmitted every loss: cold chunk p99 0.88 s at 1,200 nodes. The
+transport then gained parity packets and a 200-packet window, and the model follows it (0.70 s at 600 nodes). Charging
+the parity showed that repair paced at 22% of an uplink is 25.8% on the wire, above the goal of 25%.
+
+## The trace check
+
+1. **Attribute a request to the event that caused it.** 90 of 43,745 fetches could not be followed, because a retry
+   after a closed link has no such cause. Each node now keeps its recent traces, and finds one by the identity of the key
+   object, which also separates the readers of one hot chunk.
+2. **Count every node to which a reader sends its own handshake offer as knowing its address.** That reported 21 linked
+   fetches of 8,933 at 16 nodes. The reader had abandoned a tunnel, the offer came back to it along the stem, and it
+   relayed the offer to a middle as for anyone else. That tunnel carried nothing. Now only a finished handshake counts.
+
+The check compares nodes, never colors, so it does not assume the rule that it tests. With exits that route through all
+colors it fires at 16, 32 and 1,000 nodes.
