@@ -60,7 +60,7 @@ keys.
 | Aged, listing every arc that differs | 4.8 MB |
 | Aged, reusing the keys listed in the previous pass | 1.8 MB |
 
-At 10 to 13 passes an hour that is 5 to 7 kB/s per node on top of the figures above. Listing 8-byte prefixes would cut it
+At 6 to 13 passes an hour that is 3 to 7 kB/s per node on top of the figures above. Listing 8-byte prefixes would cut it
 fourfold, but a publisher could then craft a key that shadows another, for about 2^35 hashes.
 
 ## Evidence
