@@ -19,11 +19,15 @@ final class ClusterOption {
     @Nullable
     Path directory;
 
-    Cluster openCluster() {
+    Path getDirectory() {
         if (directory == null) {
             throw new ParameterException(spec.commandLine(), "Missing required option: '--dir=DIR'");
         }
-        return new Cluster(directory, this::printProgress);
+        return directory;
+    }
+
+    Cluster openCluster() {
+        return new Cluster(getDirectory(), this::printProgress);
     }
 
     void printProgress(String line) {

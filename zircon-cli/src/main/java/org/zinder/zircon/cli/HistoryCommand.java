@@ -89,7 +89,7 @@ final class HistoryCommand {
         public Integer call() throws IOException, InterruptedException {
             RunSettings settings = new RunSettings(
                     scenarios, stepDuration, partitionDuration, fetchesPerSecond, insertsPerSecond, replicaCount, seed);
-            Path historyFile = clusterOption.directory.resolve("history-" + seed + ".jsonl");
+            Path historyFile = clusterOption.getDirectory().resolve("history-" + seed + ".jsonl");
             clusterOption.printProgress("Recording " + historyFile);
             HistoryRun.recordHistory(
                     clusterOption.openCluster(),

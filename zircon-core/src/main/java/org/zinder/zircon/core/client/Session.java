@@ -24,7 +24,7 @@ import org.zinder.zircon.core.support.Alarm;
 /** Queues the tasks of one file, and hands them to tunnels as those have room. */
 final class Session implements ChunkSession {
     /** The promised 5 s, less the time that the answer needs to reach an HTTP client. */
-    private static final Duration INTERACTIVE_TIMEOUT = Duration.ofMillis(4_800);
+    private static final Duration INTERACTIVE_TIMEOUT = Duration.ofMillis(4_600);
 
     /** Queued tasks fail when no tunnel has taken one for this long. */
     private static final Duration DISPATCH_TIMEOUT = Duration.ofSeconds(15);
@@ -54,6 +54,10 @@ final class Session implements ChunkSession {
 
     @Override
     public Cancellable fetch(ChunkKey key, Urgency urgency, Consumer<FetchResult> callback) {
+        if (shared && !client.getPool().hasEverBuiltTunnel()) {
+            // A process that is still starting is too slow to keep a deadline, so it does not wait for one.
+            return host.scheduler().schedule(0, () -> callback.accept(FetchResult.RETRY_LATER));
+        }
         long deadlineNanos = urgency == Urgency.BULK
                 ? Long.MAX_VALUE
                 : host.scheduler().getNanoTime() + INTERACTIVE_TIMEOUT.toNanos();

@@ -65,6 +65,7 @@ final class TunnelPool implements Tunnel.Listener {
     private final List<Peer> failedGuards = new ArrayList<>(0);
     private long buildAfterNanos;
     private int consecutiveFailureCount;
+    private boolean everBuilt;
 
     /** {@code capacityListener} runs when a queued request may have become sendable. */
     TunnelPool(Host host, Tunnels tunnels, Counters counters, Runnable capacityListener) {
@@ -80,6 +81,10 @@ final class TunnelPool implements Tunnel.Listener {
     /** A live view of the tunnels that take new requests. */
     List<Tunnel> getTunnels() {
         return active;
+    }
+
+    boolean hasEverBuiltTunnel() {
+        return everBuilt;
     }
 
     int countUsable() {
@@ -242,6 +247,7 @@ final class TunnelPool implements Tunnel.Listener {
         backoff.reset();
         buildAfterNanos = 0;
         consecutiveFailureCount = 0;
+        everBuilt = true;
         Tunnel tunnel = new Tunnel(host.scheduler(), channel, INITIAL_FETCH_WINDOW, this);
         active.add(tunnel);
         expireSurplus();

@@ -19,7 +19,7 @@ import org.zinder.zircon.node.transfer.ChunkNetwork;
 /** Fetches and inserts single chunks. */
 final class ChunkEndpoints {
     /** Keeps the promised 5 s even when the node's thread is stalled. */
-    private static final Duration FETCH_TIMEOUT = Duration.ofMillis(4850);
+    private static final Duration FETCH_TIMEOUT = Duration.ofMillis(4_700);
 
     private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(60);
 
