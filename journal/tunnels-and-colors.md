@@ -36,15 +36,21 @@ one round trip, at the price of 12 more link ends per node.
 **Guards are drawn again while a network grows.** In a cluster that starts at once, the first nodes of each color became
 everybody's guards. Each guard is now redrawn with the share of new nodes when the size peak grows by half.
 
-**Four guards, not six.** Simulator, 100 nodes, `reference`, seeds 1 and 2, 500 documents and 8 videos each:
+**Six guards instead of four.** I first kept four, because an idle simulated network met the goals with them. At 40,000
+nodes under peak load the median video then took 48 s against a goal of 45: four uplinks leave no slack when two stems
+merge or a guard is busy. Simulator, `reference`, no churn, nothing else changed:
 
-| Guards | Document p99 ms | Video s, range |
+| | 4 guards | 6 guards |
 |---|---|---|
-| 4 | 3,895 and 4,230 | 33.9 to 47.3 |
-| 6 | 3,110 and 3,585 | 26.8 to 52.5 |
+| 1,500 nodes, 30 videos, p50 / worst | 36.8 / 43.1 s | 29.1 / 34.6 s |
+| 1,500 nodes, 750 documents, p99 | 2,235 ms | 2,172 ms |
+| The same in the minute after a fifth crashes, 180 documents | 4,863 ms | 3,446 ms |
+| 100 nodes, 8 videos, range | 35.4 to 52.9 s | 28.9 to 38.6 s |
+| 100 nodes, 500 documents, p99 | 2,965 ms | 2,679 ms |
 
-Six are faster, but make it half again as likely that a given adversary is one of a reader's guards. The goals are met
-with four after the changes in [the client's entry](client-scheduling.md), so four it is.
+The cost is privacy outside the guarantee: a given node is half again as likely to be one of a reader's guards, and so to
+suspect that she reads, and colluders get a guard sooner. The share of tunnels that they compromise does not change. More
+than six would gain nothing, since six uplinks already fill a 100 Mbit/s downlink. The tag `baseline` has four.
 
 ## Left open
 

@@ -21,7 +21,7 @@ import org.zinder.zircon.core.tunnel.Tunnels;
  */
 final class TunnelPool implements Tunnel.Listener {
     private static final int TARGET_COUNT = 8;
-    private static final int TUNNELS_PER_GUARD = 2;
+    private static final int MAX_FREE_TUNNELS_PER_GUARD = 2;
 
     /** A guard with this many of the latest build failures loses its share of the tunnels to the others. */
     private static final int MAX_GUARD_FAILURES = 3;
@@ -170,18 +170,13 @@ final class TunnelPool implements Tunnel.Listener {
                 .toList();
         int unownedCount =
                 (int) current.stream().filter(tunnel -> tunnel.owner == null).count();
-        int shortfallAtGuards = tunnels.listLinkedGuards().stream()
+        int unusedGuardCount = (int) tunnels.listLinkedGuards().stream()
                 .filter(guard ->
                         !guard.isSuspected() && Collections.frequency(failedGuards, guard) < MAX_GUARD_FAILURES)
-                .mapToInt(guard -> Math.max(
-                        0,
-                        TUNNELS_PER_GUARD
-                                - (int) current.stream()
-                                        .filter(tunnel -> tunnel.getGuard() == guard)
-                                        .count()))
-                .sum();
+                .filter(guard -> current.stream().noneMatch(tunnel -> tunnel.getGuard() == guard))
+                .count();
         int missingCount =
-                Math.max(Math.max(TARGET_COUNT - current.size(), STRIPE_WIDTH - unownedCount), shortfallAtGuards);
+                Math.max(Math.max(TARGET_COUNT - current.size(), STRIPE_WIDTH - unownedCount), unusedGuardCount);
         return hasTwoExitColors() ? missingCount : Math.max(missingCount, 1);
     }
 
@@ -222,7 +217,7 @@ final class TunnelPool implements Tunnel.Listener {
     private void expireSurplus() {
         for (Peer guard : tunnels.listLinkedGuards()) {
             List<Tunnel> free = listFreeTunnels(guard);
-            if (free.size() > TUNNELS_PER_GUARD && countUsable() - expired.size() > TARGET_COUNT) {
+            if (free.size() > MAX_FREE_TUNNELS_PER_GUARD && countUsable() - expired.size() > TARGET_COUNT) {
                 expire(free.getFirst());
             }
         }

@@ -20,7 +20,7 @@ import org.zinder.zircon.core.support.Backoff;
  * location, so guards say nothing about this node's position. A guard is replaced only when it no longer answers.
  */
 final class GuardSet {
-    static final int TARGET_COUNT = 4;
+    static final int TARGET_COUNT = 6;
 
     /** A guard that fails this many dials in a row is replaced, as soon as another node answers. */
     private static final int MAX_DIAL_FAILURES = 2;

@@ -34,7 +34,7 @@ class TunnelTest {
             assertThat(traceDownload(network, reader, keys)).doesNotContainAnyElementsOf(firstHops);
             Set<SimulatedNode> guards = getGuards(firstHops);
             assertThat(guards)
-                    .hasSize(4)
+                    .hasSize(6)
                     .allMatch(guard -> guard.getMember().color()
                             == Networks.getStatus(reader).color());
         }
