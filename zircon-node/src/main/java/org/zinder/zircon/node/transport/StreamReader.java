@@ -18,6 +18,7 @@ final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements
     static final ChannelHandler INITIALIZER = new ChannelInitializer<QuicStreamChannel>() {
         @Override
         protected void initChannel(QuicStreamChannel stream) {
+            stream.config().setRecvByteBufAllocator(ReusedReadBuffer.FOR_STREAMS);
             stream.pipeline()
                     .addLast(new StreamReader(stream.parent().attr(LINK).get()));
             // After a new stream, Netty reads no stream of the connection until it is asked to.
