@@ -1,12 +1,16 @@
 package org.zinder.zircon.testbed.impairment;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -16,9 +20,16 @@ import org.jspecify.annotations.Nullable;
  * Applies a {@link NetworkProfile} to the socket of one node. The sender applies its uplink. The receiver applies the
  * propagation delay, the loss, its NAT and its downlink. No header is added and no state is shared, so the nodes may be
  * in any process on any host, as long as they derive the same conditions from an address.
+ *
+ * <p>Consecutive datagrams of one recipient, a run, leave the socket together when the uplink reaches the first. The
+ * receiver spaces them at the sender's uplink rate. Arrival times are the same as with a timer for each datagram.
  */
 public final class DatagramImpairment extends ChannelDuplexHandler {
     private static final int IPV4_AND_UDP_HEADER_BYTES = 28;
+    private static final int MAX_CACHED_SENDERS = 256;
+
+    /** Only a sender without this handler can exceed it, since the uplink's own queue is much shorter. */
+    private static final Duration MAX_SPACING_DELAY = Duration.ofSeconds(1);
 
     private final NetworkProfile profile;
     private final NodeConditions conditions;
@@ -28,13 +39,16 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
     private final Bottleneck downlink;
     private final LossModel loss;
     private final NatFilter nat;
+    private final SequencedMap<InetSocketAddress, Sender> senders = new LinkedHashMap<>(16, 0.75f, true);
     private @Nullable Stages stages;
+    private @Nullable InetSocketAddress runRecipient;
+    private long runStartNanos;
 
     /**
      * Creates the handler for one socket.
      *
      * @param conditions this node's conditions
-     * @param conditionsByAddress the conditions of the node at an address; called for each inbound datagram
+     * @param conditionsByAddress the conditions of the node at an address; must not change
      * @param isBlocked whether a peer is cut off; called for each datagram in both directions, on every profile
      * @param seed the seed of the losses
      */
@@ -48,8 +62,8 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
         this.conditions = conditions;
         this.conditionsByAddress = conditionsByAddress;
         this.isBlocked = isBlocked;
-        this.uplink = new Bottleneck(conditions.uplinkBytesPerSecond());
-        this.downlink = new Bottleneck(conditions.downlinkBytesPerSecond());
+        this.uplink = new Bottleneck(conditions.uplinkBytesPerSecond(), NodeConditions.QUEUE_LIMIT);
+        this.downlink = new Bottleneck(conditions.downlinkBytesPerSecond(), NodeConditions.QUEUE_LIMIT);
         this.loss = new LossModel(conditions, new SplittableRandom(seed));
         this.nat = new NatFilter(conditions.natKind());
     }
@@ -62,7 +76,7 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
         EventLoop eventLoop = context.channel().eventLoop();
         stages = new Stages(
                 new DelayQueue<>(eventLoop, (packet, dueNanos) -> writeToSocket(context, packet), context::flush),
-                new DelayQueue<>(eventLoop, this::enterDownlink, () -> {}),
+                new DelayQueue<>(eventLoop, this::enterDownlink, context::fireChannelReadComplete),
                 new DelayQueue<>(
                         eventLoop,
                         (packet, dueNanos) -> context.fireChannelRead(packet),
@@ -80,7 +94,7 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
         } else {
             long nowNanos = context.executor().ticker().nanoTime();
             nat.recordOutbound(packet.recipient(), packet.content().readableBytes(), nowNanos);
-            enterBottleneck(uplink, stages.uplinkQueue(), packet, nowNanos);
+            enterUplink(stages.uplinkQueue(), packet, nowNanos);
         }
         // A real socket completes a write later than the call, and Netty's QUIC codec relies on that.
         if (!promise.isVoid()) {
@@ -100,12 +114,7 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
             context.fireChannelRead(packet);
             return;
         }
-        if (loss.drawLoss(sender)) {
-            packet.release();
-            return;
-        }
-        long delayNanos = profile.getRoundTripNanos(conditions, conditionsByAddress.apply(sender)) / 2;
-        stages.propagation().add(packet, context.executor().ticker().nanoTime() + delayNanos);
+        enterPropagation(context, stages.propagation(), packet);
     }
 
     /** The last datagrams of a closing node have already left its socket, so they are not lost. */
@@ -127,30 +136,76 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
         }
     }
 
-    private void enterDownlink(DatagramPacket packet, long arrivalNanos) {
-        InetSocketAddress sender = packet.sender();
-        if (nat.admits(sender, conditionsByAddress.apply(sender).natKind(), arrivalNanos)) {
-            enterBottleneck(downlink, Objects.requireNonNull(stages).downlinkQueue(), packet, arrivalNanos);
-        } else {
+    private void enterUplink(DelayQueue<DatagramPacket> queue, DatagramPacket packet, long nowNanos) {
+        long startNanos = uplink.getStartNanos(nowNanos);
+        int wireBytes = getWireBytes(packet);
+        if (wireBytes > NodeConditions.MTU_BYTES || uplink.enqueue(wireBytes, nowNanos) == Bottleneck.DROPPED) {
             packet.release();
+            return;
         }
+        if (!packet.recipient().equals(runRecipient)) {
+            runRecipient = packet.recipient();
+            runStartNanos = startNanos;
+        }
+        queue.addOrRelease(packet, runStartNanos);
     }
 
-    private static void enterBottleneck(
-            Bottleneck bottleneck, DelayQueue<DatagramPacket> queue, DatagramPacket packet, long nowNanos) {
-        int wireBytes = packet.content().readableBytes() + IPV4_AND_UDP_HEADER_BYTES;
+    /** An entry is due when an idle downlink would have transmitted it, so that most need no second timer. */
+    private void enterPropagation(
+            ChannelHandlerContext context, DelayQueue<DatagramPacket> queue, DatagramPacket packet) {
+        Sender sender = getSender(packet.sender());
+        int wireBytes = getWireBytes(packet);
+        long sentNanos =
+                sender.uplink().enqueue(wireBytes, context.executor().ticker().nanoTime());
+        if (sentNanos != Bottleneck.DROPPED && !loss.drawLoss(packet.sender())) {
+            // The socket reuses its buffer.
+            ByteBuf copy = context.alloc().directBuffer(packet.content().readableBytes());
+            queue.add(
+                    packet.replace(copy.writeBytes(packet.content())),
+                    sentNanos + sender.delayNanos() + downlink.getTransmissionNanos(wireBytes));
+        }
+        packet.release();
+    }
+
+    private void enterDownlink(DatagramPacket packet, long dueNanos) {
+        int wireBytes = getWireBytes(packet);
+        long arrivalNanos = dueNanos - downlink.getTransmissionNanos(wireBytes);
         long finishNanos =
-                wireBytes > NodeConditions.MTU_BYTES ? Bottleneck.DROPPED : bottleneck.enqueue(wireBytes, nowNanos);
+                nat.admits(packet.sender(), getSender(packet.sender()).natKind(), arrivalNanos)
+                        ? downlink.enqueue(wireBytes, arrivalNanos)
+                        : Bottleneck.DROPPED;
         if (finishNanos == Bottleneck.DROPPED) {
             packet.release();
         } else {
-            queue.add(packet, finishNanos);
+            Objects.requireNonNull(stages).downlinkQueue().addOrRelease(packet, finishNanos);
         }
+    }
+
+    private Sender getSender(InetSocketAddress address) {
+        Sender sender = senders.computeIfAbsent(address, this::createSender);
+        if (senders.size() > MAX_CACHED_SENDERS) {
+            senders.pollFirstEntry();
+        }
+        return sender;
+    }
+
+    private Sender createSender(InetSocketAddress address) {
+        NodeConditions remote = conditionsByAddress.apply(address);
+        return new Sender(
+                new Bottleneck(remote.uplinkBytesPerSecond(), MAX_SPACING_DELAY),
+                profile.getRoundTripNanos(conditions, remote) / 2,
+                remote.natKind());
+    }
+
+    private static int getWireBytes(DatagramPacket packet) {
+        return packet.content().readableBytes() + IPV4_AND_UDP_HEADER_BYTES;
     }
 
     private static void writeToSocket(ChannelHandlerContext context, DatagramPacket packet) {
         var unused = context.write(packet, context.voidPromise());
     }
+
+    private record Sender(Bottleneck uplink, long delayNanos, NatKind natKind) {}
 
     private record Stages(
             DelayQueue<DatagramPacket> uplinkQueue,

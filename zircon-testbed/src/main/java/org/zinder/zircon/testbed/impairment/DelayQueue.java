@@ -33,6 +33,15 @@ final class DelayQueue<T> {
         scheduleTimer(dueNanos);
     }
 
+    /** Passes {@code item} on without a timer, and without the batch listener, if it is due and none precedes it. */
+    void addOrRelease(T item, long dueNanos) {
+        if (entries.isEmpty() && dueNanos <= eventLoop.ticker().nanoTime()) {
+            consumer.accept(item, dueNanos);
+        } else {
+            add(item, dueNanos);
+        }
+    }
+
     /** Passes all items to {@code discarder} at once, in order. */
     void drain(Consumer<T> discarder) {
         while (!entries.isEmpty()) {

@@ -26,7 +26,7 @@ class DatagramImpairmentTest {
     @Test
     void inboundDatagramIsDelayedByHalfTheRoundTrip() {
         EmbeddedChannel socket = createSocket(NetworkProfile.REFERENCE, NatKind.NONE, NatKind.NONE);
-        socket.writeInbound(createPacket(100));
+        socket.writeInbound(createPacket(10));
         advance(socket, 49);
         assertThat(socket.inboundMessages()).isEmpty();
         advance(socket, 2);
@@ -37,10 +37,26 @@ class DatagramImpairmentTest {
     void uplinkSerializesAndDropsPastItsQueue() {
         EmbeddedChannel socket = createSocket(NetworkProfile.REFERENCE, NatKind.NONE, NatKind.NONE);
         IntStream.range(0, 30).forEach(index -> socket.writeOutbound(createPacket(PAYLOAD_BYTES)));
-        advance(socket, 55);
-        assertThat(socket.outboundMessages()).hasSize(5);
+        EmbeddedChannel receiver = createSocket(NetworkProfile.REFERENCE, NatKind.NONE, NatKind.NONE);
+        receiver.writeInbound(socket.outboundMessages().toArray());
+        advance(receiver, 50 + 55);
+        assertThat(receiver.inboundMessages()).hasSize(5);
         advance(socket, 500);
+        advance(receiver, 500);
         assertThat(socket.outboundMessages()).hasSize(10);
+        assertThat(receiver.inboundMessages()).hasSize(10);
+    }
+
+    @Test
+    void recipientsShareTheUplink() {
+        EmbeddedChannel socket = createSocket(NetworkProfile.REFERENCE, NatKind.NONE, NatKind.NONE);
+        IntStream.range(0, 5).forEach(index -> socket.writeOutbound(createPacket(PAYLOAD_BYTES)));
+        InetSocketAddress otherPeer = new InetSocketAddress(PEER.getAddress(), PEER.getPort() + 1);
+        socket.writeOutbound(new DatagramPacket(Unpooled.wrappedBuffer(new byte[1]), otherPeer));
+        advance(socket, 49);
+        assertThat(socket.outboundMessages()).hasSize(5);
+        advance(socket, 2);
+        assertThat(socket.outboundMessages()).hasSize(6);
     }
 
     @Test
