@@ -105,6 +105,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED</argLine>
+          <!-- One JVM per five cores, and at least one. -->
+          <forkCount>0.2C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>

@@ -37,6 +37,7 @@ class TransferCommandsTest {
     @TempDir
     Path directory;
 
+    @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
     private record Outcome(int exitCode, byte[] stdout, String stderr) {
         String getOutput() {
             assertThat(exitCode).as(stderr).isZero();

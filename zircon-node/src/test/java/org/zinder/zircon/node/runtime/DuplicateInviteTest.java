@@ -23,7 +23,7 @@ import org.zinder.zircon.node.identity.Invite;
 
 @Timeout(180)
 class DuplicateInviteTest {
-    private static final int NODE_COUNT = 16;
+    private static final int NETWORK_SIZE = 16;
 
     private final ResourceStack resources = new ResourceStack();
     private final NodeThreads threads = resources.push(new NodeThreads(2));
@@ -42,10 +42,10 @@ class DuplicateInviteTest {
         DatagramSocket silentSeed = resources.push(new DatagramSocket(Addresses.parse("127.0.0.1:0")));
         List<Invite> invites = Authority.createInMemory(
                         List.of((InetSocketAddress) silentSeed.getLocalSocketAddress()), 12)
-                .mintInvites(Role.VOLUNTEER, NODE_COUNT);
+                .mintInvites(Role.VOLUNTEER, NETWORK_SIZE);
         List<ZirconNode> nodes = new ArrayList<>(List.of(startNode(invites.getFirst())));
         List<InetSocketAddress> seeds = List.of(nodes.getFirst().getListenAddress());
-        for (Invite invite : invites.subList(1, NODE_COUNT)) {
+        for (Invite invite : invites.subList(1, NETWORK_SIZE)) {
             nodes.add(startNode(invite.withSeeds(seeds)));
         }
         while (!nodes.stream().allMatch(node -> node.getStatus().ready())) {
@@ -58,7 +58,7 @@ class DuplicateInviteTest {
             Thread.sleep(50);
         }
 
-        assertThat(nodes.subList(0, NODE_COUNT - 1)).noneMatch(DuplicateInviteTest::reportsConflict);
+        assertThat(nodes.subList(0, NETWORK_SIZE - 1)).noneMatch(DuplicateInviteTest::reportsConflict);
     }
 
     private static boolean reportsConflict(ZirconNode node) {

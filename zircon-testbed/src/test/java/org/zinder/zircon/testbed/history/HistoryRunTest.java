@@ -23,7 +23,7 @@ import org.zinder.zircon.testbed.cluster.ClusterSettings;
 @SuppressWarnings("NullAway.Init") // JUnit sets the fields.
 class HistoryRunTest {
     /** Four fifths of them are still the minimum size of a network. */
-    private static final int NODE_COUNT = 20;
+    private static final int NETWORK_SIZE = 20;
 
     @TempDir
     static Path directory;
@@ -35,7 +35,7 @@ class HistoryRunTest {
     static void startCluster() throws Exception {
         cluster = new Cluster(directory.resolve("cluster"), System.err::println);
         processes = cluster.startAttached(ClusterSettings.createLocal(
-                NODE_COUNT, NODE_COUNT, ClusterSettings.createMinimal().profile()));
+                NETWORK_SIZE, NETWORK_SIZE, ClusterSettings.createMinimal().profile()));
     }
 
     @AfterAll
