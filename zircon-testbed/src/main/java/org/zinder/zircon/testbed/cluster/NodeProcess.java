@@ -88,6 +88,9 @@ public record NodeProcess(long pid, String id, String logFile) {
         return List.of(
                 "-XX:-UseSerialGC",
                 "-XX:+UseG1GC",
+                "-Dzircon.heap.trim=false",
+                "-XX:MaxHeapFreeRatio=40",
+                "-XX:MinHeapFreeRatio=20",
                 "-XX:TrimNativeHeapInterval=" + SHARED_TRIM_INTERVAL.toMillis(),
                 "-Xmx" + heapBytes / MEBIBYTE + "m",
                 "-Xms" + 2 * youngBytes / MEBIBYTE + "m",
