@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.message.Answer;
@@ -20,7 +19,7 @@ import org.zinder.zircon.core.support.Counters;
 
 /**
  * Answers repeated fetches from memory, and merges concurrent ones. Such an answer is delayed by the time that the
- * original fetch took, with jitter, so the cache sheds load while its timing resembles a forwarded request. Entries are
+ * original fetch took, so the cache sheds load while its timing resembles a forwarded request. Entries are
  * specific to a color set, because fewer colors give a longer path. Only found chunks are kept.
  */
 final class PathCache {
@@ -28,11 +27,8 @@ final class PathCache {
     /** Bounds the time for which memory shows that a chunk passed through this node. */
     private static final Duration LIFETIME = Duration.ofMinutes(10);
 
-    private static final double MIN_DELAY_FACTOR = 0.9;
-    private static final double MAX_DELAY_FACTOR = 1.1;
-
     private final Scheduler scheduler;
-    private final RandomGenerator random;
+
     private final Counters counters;
     private final long capacity;
     private final Alarm expiryAlarm;
@@ -49,7 +45,7 @@ final class PathCache {
     PathCache(Host host, long capacityBytes, Counters counters) {
         this.capacity = capacityBytes / Chunk.SIZE_BYTES;
         this.scheduler = host.scheduler();
-        this.random = host.random();
+
         this.counters = counters;
         this.expiryAlarm = new Alarm(scheduler, this::removeExpiredEntries);
     }
@@ -89,9 +85,13 @@ final class PathCache {
         });
     }
 
+    /**
+     * Without jitter, a repeated request takes as long as the first whether or not the first was a hit. With jitter,
+     * only a miss would be the exact center of its repetitions.
+     */
     private void answerMasked(Waiter waiter, Entry entry) {
-        long latencyNanos = (long) (entry.latencyNanos() * random.nextDouble(MIN_DELAY_FACTOR, MAX_DELAY_FACTOR));
-        long delayNanos = Math.max(0, waiter.arrivedAtNanos() + latencyNanos - scheduler.getNanoTime());
+
+        long delayNanos = Math.max(0, waiter.arrivedAtNanos() + entry.latencyNanos() - scheduler.getNanoTime());
         scheduler.schedule(delayNanos, () -> waiter.callback().accept(entry.answer()));
     }
 
