@@ -40,8 +40,13 @@ final class TunnelPool implements Tunnel.Listener {
     private static final int MAX_COUNT = 20;
     private static final Duration MEAN_LIFETIME = Duration.ofMinutes(10);
     private static final Duration MEAN_OUTGROWN_LIFETIME = Duration.ofSeconds(6);
-    private static final Duration MEAN_FIRST_PROBE_DELAY = Duration.ofSeconds(4);
+    private static final Duration MEAN_FIRST_PROBE_DELAY = Duration.ofSeconds(10);
     private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(2);
+
+    /** A replaced tunnel stays open for up to this long. Past the count, it closes at once. */
+    private static final Duration MAX_CLOSE_DELAY = Duration.ofMinutes(3);
+
+    private static final int MAX_DELAYED_CLOSE_COUNT = TARGET_COUNT;
 
     /** Limits the dials and handshakes that this node causes at relays. */
     private static final int BUILD_BURST = 48;
@@ -65,6 +70,7 @@ final class TunnelPool implements Tunnel.Listener {
     private final List<Peer> failedGuards = new ArrayList<>(0);
     private long buildAfterNanos;
     private int consecutiveFailureCount;
+    private int delayedCloseCount;
     private boolean everBuilt;
 
     /** {@code capacityListener} runs when a queued request may have become sendable. */
@@ -185,8 +191,25 @@ final class TunnelPool implements Tunnel.Listener {
         while (!expired.isEmpty() && (countUsable() > TARGET_COUNT || active.size() >= MAX_COUNT)) {
             Tunnel tunnel = expired.removeFirst();
             active.remove(tunnel);
-            draining.add(tunnel);
+            if (tunnel.owner == null && delayedCloseCount < MAX_DELAYED_CLOSE_COUNT) {
+                closeLater(tunnel);
+            } else {
+                draining.add(tunnel);
+            }
         }
+    }
+
+    /**
+     * A close right after the replacement's handshake would show the guard that its neighbor owns both. A tunnel that
+     * carried a file needs no delay, since the timing of its requests has shown that already.
+     */
+    private void closeLater(Tunnel tunnel) {
+        delayedCloseCount++;
+        host.scheduler().schedule(host.random().nextLong(MAX_CLOSE_DELAY.toNanos()), () -> {
+            delayedCloseCount--;
+            draining.add(tunnel);
+            maintainSoon();
+        });
     }
 
     /** The responsive guard with the fewest tunnels that are free for a new file. */
