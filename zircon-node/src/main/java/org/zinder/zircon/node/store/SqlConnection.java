@@ -72,8 +72,15 @@ final class SqlConnection implements AutoCloseable {
     }
 
     <T> T query(String sql, ResultReader<T> reader, Object... parameters) throws SQLException {
-        try (ResultSet rows = prepare(sql, parameters).executeQuery()) {
-            return reader.read(rows);
+        try {
+            PreparedStatement statement = prepare(sql, parameters);
+            T result;
+            try (ResultSet rows = statement.executeQuery()) {
+                result = reader.read(rows);
+            }
+            // A cached statement would keep the last requested key in memory ({@code no-traces}).
+            statement.clearParameters();
+            return result;
         } catch (SQLException e) {
             throw evictStatement(sql, e);
         }
