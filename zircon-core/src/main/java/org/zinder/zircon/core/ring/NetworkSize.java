@@ -59,6 +59,7 @@ final class NetworkSize {
     private double peak;
     private long peakDecayedAtNanos;
     private int inheritedPeak;
+    private int inheritanceSampleCount;
     private boolean inheritanceFinal;
     private int advertisedEstimate;
     private int advertisedPeak;
@@ -79,14 +80,16 @@ final class NetworkSize {
         return estimate;
     }
 
+    /** The peak to advertise and to save. It omits the claim of a single peer, so that a lie cannot spread. */
     int getPeak() {
-        return (int) Math.round(Math.max(peak, inheritedPeak));
+        return (int) Math.round(Math.max(peak, inheritanceSampleCount > 1 ? inheritedPeak : 0));
     }
 
     boolean isIntact() {
+        int expectedSize = Math.max(getPeak(), inheritedPeak);
         return estimate > 1
-                && estimate >= MIN_INTACT_SHARE * getPeak()
-                && (!peers.isOnRing() || localEstimate >= MIN_LOCAL_SHARE * getPeak());
+                && estimate >= MIN_INTACT_SHARE * expectedSize
+                && (!peers.isOnRing() || localEstimate >= MIN_LOCAL_SHARE * expectedSize);
     }
 
     void onPeerChanged(Peer peer) {
@@ -150,7 +153,8 @@ final class NetworkSize {
         // A joiner takes its peers' peak. The value is revised until enough peers have outvoted a lying first one.
         if (!inheritanceFinal) {
             inheritedPeak = getMedian(statuses.stream().mapToInt(PeerStatus::networkSizePeak));
-            if (statuses.size() >= MIN_INHERITANCE_SAMPLE_COUNT) {
+            inheritanceSampleCount = statuses.size();
+            if (inheritanceSampleCount >= MIN_INHERITANCE_SAMPLE_COUNT) {
                 peak = Math.max(peak, inheritedPeak);
                 inheritedPeak = 0;
                 inheritanceFinal = true;

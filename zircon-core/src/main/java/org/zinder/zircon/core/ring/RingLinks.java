@@ -2,6 +2,7 @@ package org.zinder.zircon.core.ring;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
+import org.zinder.zircon.core.support.TokenBucket;
 
 /**
  * Keeps links to the nearest nodes of each color on each side. It asks every new neighbor, the node beyond every lost
@@ -33,6 +35,14 @@ final class RingLinks {
     private static final int MAX_QUERIED_RANK = 14;
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
+    /**
+     * Limits the open and failed dials to the contacts that one neighbor lists. Each failure causes another query, so
+     * invented contacts would otherwise multiply and exhaust the dial budget.
+     */
+    private static final int SUGGESTED_DIAL_BURST = 16;
+
+    private static final double SUGGESTED_DIALS_PER_SECOND = 0.2;
+
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
@@ -42,6 +52,7 @@ final class RingLinks {
     private final Alarm stabilizeAlarm;
     private final Backoff stabilizeBackoff;
     private final Map<NodeId, Contact> dialedContacts = new LinkedHashMap<>(4);
+    private final Map<Peer, TokenBucket> dialBudgetByNeighbor = new HashMap<>(4);
     private List<Peer> neighbors = List.of();
     private int openQueryCount;
     private boolean joined;
@@ -77,6 +88,9 @@ final class RingLinks {
     }
 
     void onPeerChanged(Peer peer) {
+        if (peer.isClosed()) {
+            dialBudgetByNeighbor.remove(peer);
+        }
         boolean neighbor = neighbors.contains(peer);
         if (neighbor && !peer.isOnRing()) {
             selectNeighbors();
@@ -103,6 +117,22 @@ final class RingLinks {
 
     /** Dials those of {@code contacts} that are nearer than the current neighbors. */
     void offerContacts(List<Contact> contacts) {
+        offerContacts(contacts, createDialBudget(contacts.size()));
+    }
+
+    private void offerNeighborList(Peer source, Answer answer) {
+        if (!source.isClosed()) {
+            offerContacts(
+                    Router.getContacts(answer),
+                    dialBudgetByNeighbor.computeIfAbsent(source, _ -> createDialBudget(SUGGESTED_DIAL_BURST)));
+        }
+    }
+
+    private TokenBucket createDialBudget(int burst) {
+        return new TokenBucket(host.scheduler(), burst, SUGGESTED_DIALS_PER_SECOND);
+    }
+
+    private void offerContacts(List<Contact> contacts, TokenBucket dialBudget) {
         if (!peers.isOnRing() || contacts.isEmpty()) {
             return;
         }
@@ -121,7 +151,7 @@ final class RingLinks {
             candidates.putAll(dialedContacts);
             neighbors.forEach(peer -> candidates.put(peer.getMember().id(), peer.getContact()));
             RingSlots.selectNearest(location, List.copyOf(candidates.values()), Contact::getLocation, Contact::color)
-                    .forEach(this::dialNeighbor);
+                    .forEach(contact -> dialNeighbor(contact, dialBudget));
         }
         if (joining) {
             selectNeighbors();
@@ -145,14 +175,19 @@ final class RingLinks {
         }
     }
 
-    private void dialNeighbor(Contact contact) {
-        if (peers.findPeer(contact.id()) != null || dialedContacts.putIfAbsent(contact.id(), contact) != null) {
+    private void dialNeighbor(Contact contact, TokenBucket dialBudget) {
+        if (peers.findPeer(contact.id()) != null
+                || dialedContacts.containsKey(contact.id())
+                || !dialBudget.tryAcquire()) {
             return;
         }
+        dialedContacts.put(contact.id(), contact);
         dialer.connect(contact, peer -> {
             dialedContacts.remove(contact.id());
             if (peer == null || !peer.isOnRing()) {
                 queryNodeBeyond(toMember(contact));
+            } else {
+                dialBudget.deposit(1);
             }
             notifyIfSettledChanged(false);
         });
@@ -165,6 +200,7 @@ final class RingLinks {
                 .toList();
         neighbors = List.copyOf(RingSlots.selectNearest(location, ringPeers, Peer::getLocation, Peer::getColor));
         joined &= !neighbors.isEmpty();
+
         for (Peer peer : neighbors) {
             if (!previous.contains(peer)) {
                 peer.hold(Interest.ROUTING);
@@ -195,7 +231,7 @@ final class RingLinks {
     private void queryNeighbors(Peer peer) {
         openQueryCount++;
         peer.request(new Query.ListNeighbors(), TrafficClass.CONTROL, QUERY_TIMEOUT, answer -> {
-            offerContacts(Router.getContacts(answer));
+            offerNeighborList(peer, answer);
             openQueryCount--;
             notifyIfSettledChanged(false);
         });
@@ -212,7 +248,7 @@ final class RingLinks {
                     new Query.ListNeighbors(),
                     TrafficClass.CONTROL,
                     QUERY_TIMEOUT,
-                    answer -> offerContacts(Router.getContacts(answer)));
+                    answer -> offerNeighborList(peer, answer));
         }
         stabilizeAlarm.runWithin(stabilizeBackoff.nextDelay());
     }
