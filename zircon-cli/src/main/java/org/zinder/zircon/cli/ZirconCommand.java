@@ -80,6 +80,7 @@ public final class ZirconCommand {
 
         // Simulation.
         subcommands.put("simulate", SimulateCommand.class);
+        subcommands.put("audit", AuditCommand.class);
         subcommands.put("plot", PlotCommand.class);
 
         // Shell integration.

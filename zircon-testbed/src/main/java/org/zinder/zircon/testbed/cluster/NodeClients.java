@@ -33,12 +33,17 @@ public final class NodeClients implements AutoCloseable {
 
     /** Throws {@link IOException} unless the node answers with its status. */
     public JsonNode fetchStatus(ClusterNode node) throws IOException, InterruptedException {
-        HttpResponse<byte[]> response = client.send(
-                createRequest(node, "/v1/status").timeout(STATUS_TIMEOUT).build(), BodyHandlers.ofByteArray());
+        return parseJson(fetchResource(node, "/v1/status"));
+    }
+
+    /** Throws {@link IOException} unless the node answers with status 200. */
+    public HttpResponse<byte[]> fetchResource(ClusterNode node, String path) throws IOException, InterruptedException {
+        HttpResponse<byte[]> response =
+                client.send(createRequest(node, path).timeout(STATUS_TIMEOUT).build(), BodyHandlers.ofByteArray());
         if (response.statusCode() != 200) {
-            throw new IOException("GET /v1/status at " + node + " returned " + response.statusCode());
+            throw new IOException("GET " + path + " at " + node + " returned " + response.statusCode());
         }
-        return parseJson(response);
+        return response;
     }
 
     public boolean isReady(ClusterNode node) throws InterruptedException {
@@ -68,11 +73,15 @@ public final class NodeClients implements AutoCloseable {
 
     public HttpResponse<byte[]> postFile(ClusterNode node, Supplier<InputStream> content, long sizeBytes)
             throws IOException, InterruptedException {
+        return postFile(
+                node, "sample.bin", BodyPublishers.fromPublisher(BodyPublishers.ofInputStream(content), sizeBytes));
+    }
+
+    /** {@code name} must need no escaping in a URL. */
+    public HttpResponse<byte[]> postFile(ClusterNode node, String name, HttpRequest.BodyPublisher content)
+            throws IOException, InterruptedException {
         return client.send(
-                createRequest(node, "/v1/files?name=sample.bin")
-                        .POST(BodyPublishers.fromPublisher(BodyPublishers.ofInputStream(content), sizeBytes))
-                        .build(),
-                BodyHandlers.ofByteArray());
+                createRequest(node, "/v1/files?name=" + name).POST(content).build(), BodyHandlers.ofByteArray());
     }
 
     /** {@code headers} alternates names and values. */

@@ -8,6 +8,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.testbed.audit.ColorRuleRemover;
+import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
@@ -38,8 +40,9 @@ class SimulationTest {
     @ParameterizedTest
     @ValueSource(ints = {16, 32, 1_000})
     void traceCheckFailsWithoutTheColorRule(int nodeCount) {
-        SimulationReport report =
-                runSteady(nodeCount, network -> network.setHostWrapper((_, host) -> ColorRuleRemover.wrapHost(host)));
+        SimulationReport report = runSteady(
+                nodeCount,
+                network -> network.setHostWrapper((_, host) -> HostTap.wrapHost(host, new ColorRuleRemover())));
 
         assertThat(report.linkedFetchCount()).isPositive();
         assertThat(report.hasViolation()).isTrue();

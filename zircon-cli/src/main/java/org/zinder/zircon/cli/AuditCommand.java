@@ -1,0 +1,70 @@
+package org.zinder.zircon.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.zinder.zircon.testbed.audit.AuditOptions;
+import org.zinder.zircon.testbed.audit.Experiment;
+import org.zinder.zircon.testbed.audit.Finding;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code zircon audit}. */
+@Command(
+        description = "Measure what members and seized nodes learn, on simulated networks and local clusters of its"
+                + " own. Exits with 1 if a figure exceeds its limit, or its control does not.",
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init")
+final class AuditCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Parameters(paramLabel = "EXPERIMENT", description = "Any of: ${COMPLETION-CANDIDATES} (default: all).")
+    List<Experiment> experiments = List.of(Experiment.values());
+
+    @Option(names = "--nodes", paramLabel = "COUNT", description = "Simulated nodes (default: ${DEFAULT-VALUE}).")
+    int nodeCount = 2_000;
+
+    @Option(names = "--trials", paramLabel = "COUNT", description = "Scales all trials (default: ${DEFAULT-VALUE}).")
+    int trialCount = 2_000;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Of the simulations (default: ${DEFAULT-VALUE}).")
+    long seed = 1;
+
+    @Option(
+            names = "--profile",
+            paramLabel = "P",
+            description = "${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    NetworkProfile profile = NetworkProfile.REFERENCE;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "COUNT",
+            description = "Changes the speed only (default: ${DEFAULT-VALUE}).")
+    int threadCount = 1;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        AuditOptions options = new AuditOptions(nodeCount, trialCount, seed, profile, threadCount);
+        PrintWriter output = spec.commandLine().getOut();
+        output.println(Finding.formatHeader());
+        int failureCount = 0;
+        for (Experiment experiment : experiments) {
+            output.printf("%n%s%n", experiment).flush();
+            for (Finding finding : experiment.run(options)) {
+                output.println(finding.formatRow());
+                failureCount += finding.isPassed() ? 0 : 1;
+            }
+        }
+        output.flush();
+        if (failureCount > 0) {
+            throw new CommandException(ExitCode.FAILURE, failureCount + " of the figures failed, with seed " + seed);
+        }
+        return ExitCode.SUCCESS.getValue();
+    }
+}

@@ -1,0 +1,29 @@
+package org.zinder.zircon.testbed.audit;
+
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+
+/**
+ * The parameters of an audit. On the simulator, all but {@code threadCount} determine the result.
+ *
+ * @param nodeCount the size of the simulated network of experiments b to f
+ * @param trialCount the basis of each experiment's number of trials
+ */
+public record AuditOptions(int nodeCount, int trialCount, long seed, NetworkProfile profile, int threadCount) {
+    /** In a smaller network most paths have no greedy hop with a cache, and the controls cannot succeed. */
+    private static final int MIN_NODE_COUNT = 200;
+
+    private static final int MIN_TRIAL_COUNT = 100;
+    private static final int MAX_COUNT = 1_000_000;
+
+    public AuditOptions {
+        requireRange("--nodes", nodeCount, MIN_NODE_COUNT);
+        requireRange("--trials", trialCount, MIN_TRIAL_COUNT);
+    }
+
+    private static void requireRange(String option, int count, int minCount) {
+        if (count < minCount || count > MAX_COUNT) {
+            throw new IllegalArgumentException(
+                    option + " must be between " + minCount + " and " + MAX_COUNT + ", got " + count);
+        }
+    }
+}

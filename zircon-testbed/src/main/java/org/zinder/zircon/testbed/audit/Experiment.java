@@ -1,0 +1,44 @@
+package org.zinder.zircon.testbed.audit;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiFunction;
+
+/** The experiments of the privacy audit. Each starts a network of its own, so that none depends on another. */
+public enum Experiment {
+    LINKING,
+    COUNTING,
+    ORIGIN,
+    CACHE,
+    EXIT,
+    COLLUSION,
+    REAL_LINKING,
+    SEIZURE;
+
+    public List<Finding> run(AuditOptions options) throws IOException, InterruptedException {
+        return switch (this) {
+            case LINKING -> LinkingExperiment.run(options);
+            case COUNTING -> runSimulated(options, CountingExperiment::run);
+            case ORIGIN -> runSimulated(options, OriginExperiment::run);
+            case CACHE -> runSimulated(options, CacheExperiment::run);
+            case EXIT -> runSimulated(options, ExitExperiment::run);
+            case COLLUSION -> runSimulated(options, CollusionExperiment::run);
+            case REAL_LINKING -> RealLinkingExperiment.run(options);
+            case SEIZURE -> SeizureExperiment.run(options);
+        };
+    }
+
+    /** The name on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    private static List<Finding> runSimulated(
+            AuditOptions options, BiFunction<AuditNetwork, AuditOptions, List<Finding>> experiment) {
+        try (AuditNetwork network = new AuditNetwork(options)) {
+            return experiment.apply(network, options);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package org.zinder.zircon.testbed.audit;
+
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Opaque;
+
+/** Observes or changes the traffic of one node, on that node's thread. The defaults change nothing. */
+public interface Interceptor {
+    Interceptor NONE = new Interceptor() {};
+
+    /** Returns the message that is sent instead of {@code message}. */
+    default Message onSend(Link link, Message message) {
+        return message;
+    }
+
+    /** The protocol receives only what this method passes to {@code protocol}. */
+    default void onReceive(Link link, Message message, Link.Listener protocol) {
+        protocol.onMessage(message);
+    }
+
+    /** The node has started a tunnel of its own. */
+    default void onOfferCreated(Opaque offer) {}
+
+    /** The node has finished the handshake of a tunnel of its own. */
+    default void onHandshakeFinished(Cryptography.TunnelCipher cipher) {}
+
+    /** Returns the plaintext that the node, as an exit, receives instead of {@code message}. */
+    default TunnelMessage onExitReceive(TunnelMessage message) {
+        return message;
+    }
+}

@@ -1,0 +1,147 @@
+package org.zinder.zircon.testbed.audit;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** Records what one node sees of the tunnels that its neighbors hand to it as a stem node. */
+final class StemObserver implements Interceptor {
+    /** The value of a delay whose event has not happened. */
+    static final double NEVER = Double.MAX_VALUE;
+
+    final List<Observation> observations = new ArrayList<>();
+
+    private final SimulatedNode node;
+    private final Map<Link, List<Observation>> observationsByLink = new HashMap<>(4);
+
+    /** One tunnel. Each delay is in nanoseconds, and excludes the round trip of the link. */
+    static final class Observation {
+        final Link link;
+        final int tunnelId;
+        final Query.OpenTunnel query;
+        final PeerStatus status;
+        final boolean fromOwner;
+
+        /** All tunnels from the same neighbor, this one included. */
+        final List<Observation> siblings;
+
+        long answeredAtNanos = -1;
+        long firstChunkAtNanos = -1;
+        long brokenAtNanos = -1;
+        int chunkCount;
+        boolean closed;
+
+        /** From the handshake's answer to this tunnel's first frame, and to the close of any sibling. */
+        double firstFrameDelay = NEVER;
+
+        double siblingCloseDelay = NEVER;
+
+        /** From the first chunk to the next request. */
+        double nextRequestDelay = NEVER;
+
+        /** From {@link #breakTunnel} to the neighbor's next offer. */
+        double rebuildDelay = NEVER;
+
+        Observation(Link link, int tunnelId, Query.OpenTunnel query, PeerStatus status, List<Observation> siblings) {
+            this.link = link;
+            this.tunnelId = tunnelId;
+            this.query = query;
+            this.status = status;
+            this.siblings = siblings;
+            this.fromOwner = Objects.requireNonNull(SimulatedCryptography.revealReader(query.handshakeOffer()))
+                    .getMember()
+                    .equals(link.getRemoteMember());
+        }
+    }
+
+    StemObserver(SimulatedNode node) {
+        this.node = node;
+    }
+
+    /** Closes a random open tunnel toward its owner. */
+    void breakTunnel(RandomGenerator random) {
+        List<Observation> open = observations.stream()
+                .filter(tunnel -> tunnel.answeredAtNanos >= 0 && !tunnel.closed)
+                .toList();
+        if (!open.isEmpty()) {
+            Observation tunnel = open.get(random.nextInt(open.size()));
+            tunnel.brokenAtNanos = node.getScheduler().getNanoTime();
+            tunnel.link.send(new Message.TunnelClose(tunnel.tunnelId, false), TrafficClass.CONTROL);
+        }
+    }
+
+    @Override
+    public Message onSend(Link link, Message message) {
+        long nowNanos = node.getScheduler().getNanoTime();
+        for (Observation tunnel : observationsByLink.getOrDefault(link, List.of())) {
+            switch (message) {
+                case Message.Response(int id, Answer.TunnelOpened _)
+                when id == tunnel.tunnelId -> tunnel.answeredAtNanos = nowNanos;
+                case Message.TunnelClose(int id, boolean towardExit) ->
+                    tunnel.closed |= id == tunnel.tunnelId && !towardExit;
+                case Message.TunnelFrame(int id, boolean towardExit, Opaque frame)
+                when id == tunnel.tunnelId && !towardExit && frame.getSizeBytes() > Chunk.SIZE_BYTES -> {
+                    if (tunnel.chunkCount++ == 0) {
+                        tunnel.firstChunkAtNanos = nowNanos;
+                    }
+                }
+                default -> {}
+            }
+        }
+        return message;
+    }
+
+    @Override
+    public void onReceive(Link link, Message message, Link.Listener protocol) {
+        observationsByLink.getOrDefault(link, List.of()).forEach(tunnel -> recordDelays(tunnel, message));
+        // A node without a ring position relays nothing, and its guards know that.
+        if (message instanceof Message.Request(int tunnelId, Query.OpenTunnel query)
+                && query.position() == Query.TunnelPosition.STEM
+                && HostTap.findStatus(link) instanceof PeerStatus status
+                && status.reachability() != PeerStatus.Reachability.NONE) {
+            List<Observation> siblings = observationsByLink.computeIfAbsent(link, _ -> new ArrayList<>());
+            siblings.add(new Observation(link, tunnelId, query, status, siblings));
+            observations.add(siblings.getLast());
+        }
+        protocol.onMessage(message);
+    }
+
+    private void recordDelays(Observation tunnel, Message message) {
+        switch (message) {
+            case Message.TunnelFrame(int id, boolean towardExit, var _)
+            when id == tunnel.tunnelId && towardExit -> {
+                tunnel.firstFrameDelay = Math.min(tunnel.firstFrameDelay, measureDelay(tunnel, tunnel.answeredAtNanos));
+                tunnel.nextRequestDelay =
+                        Math.min(tunnel.nextRequestDelay, measureDelay(tunnel, tunnel.firstChunkAtNanos));
+            }
+            case Message.TunnelClose(int id, boolean towardExit)
+            when towardExit -> {
+                tunnel.closed |= id == tunnel.tunnelId;
+                tunnel.siblingCloseDelay =
+                        Math.min(tunnel.siblingCloseDelay, measureDelay(tunnel, tunnel.answeredAtNanos));
+            }
+            case Message.Request(var _, Query.OpenTunnel _) ->
+                tunnel.rebuildDelay = Math.min(tunnel.rebuildDelay, measureDelay(tunnel, tunnel.brokenAtNanos));
+            default -> {}
+        }
+    }
+
+    /** A message that arrives within the round trip is no reaction to the event. */
+    private double measureDelay(Observation tunnel, long eventAtNanos) {
+        long delayNanos = node.getScheduler().getNanoTime() - eventAtNanos - tunnel.link.getRoundTripNanos();
+        return eventAtNanos < 0 || delayNanos < 0 ? NEVER : delayNanos;
+    }
+}

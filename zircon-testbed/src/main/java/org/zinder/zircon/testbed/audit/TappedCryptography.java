@@ -1,0 +1,66 @@
+package org.zinder.zircon.testbed.audit;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.host.Cryptography.Acceptance;
+import org.zinder.zircon.core.host.Cryptography.Established;
+import org.zinder.zircon.core.host.Cryptography.Handshake;
+import org.zinder.zircon.core.host.Cryptography.TunnelCipher;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Opaque;
+
+/** Reports a node's handshakes, and the plaintext that it receives as an exit, to its current interceptor. */
+record TappedCryptography(Cryptography delegate, Supplier<Interceptor> interceptor) implements Cryptography {
+    @Override
+    public Handshake startHandshake() {
+        Handshake handshake = delegate.startHandshake();
+        interceptor.get().onOfferCreated(handshake.getOffer());
+        return new Handshake() {
+            @Override
+            public Opaque getOffer() {
+                return handshake.getOffer();
+            }
+
+            @Override
+            public @Nullable Established finish(Opaque answer) {
+                Established established = handshake.finish(answer);
+                if (established != null) {
+                    interceptor.get().onHandshakeFinished(established.cipher());
+                }
+                return established;
+            }
+        };
+    }
+
+    @Override
+    public @Nullable Acceptance acceptHandshake(Opaque offer) {
+        Acceptance acceptance = delegate.acceptHandshake(offer);
+        if (acceptance == null) {
+            return null;
+        }
+        return new Acceptance(acceptance.answer(), new TunnelCipher() {
+            @Override
+            public Opaque seal(TunnelMessage message) {
+                return acceptance.cipher().seal(message);
+            }
+
+            @Override
+            public @Nullable TunnelMessage open(Opaque frame) {
+                TunnelMessage message = acceptance.cipher().open(frame);
+                return message == null ? null : interceptor.get().onExitReceive(message);
+            }
+        });
+    }
+
+    @Override
+    public Opaque createStamp(ChunkKey key) {
+        return delegate.createStamp(key);
+    }
+
+    @Override
+    public boolean verifyStamp(ChunkKey key, Opaque stamp) {
+        return delegate.verifyStamp(key, stamp);
+    }
+}

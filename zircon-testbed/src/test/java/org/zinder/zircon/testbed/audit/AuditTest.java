@@ -1,0 +1,64 @@
+package org.zinder.zircon.testbed.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.zinder.zircon.testbed.audit.Classifier.Sample;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+
+class AuditTest {
+    private static final AuditOptions OPTIONS = new AuditOptions(200, 200, 1, NetworkProfile.REFERENCE, 1);
+
+    @ParameterizedTest
+    @EnumSource(names = {"COUNTING", "EXIT"})
+    void attackFailsOnTheProtocolAndSucceedsOnItsControl(Experiment experiment) throws Exception {
+        assertThat(experiment.run(OPTIONS)).isNotEmpty().allMatch(Finding::isPassed);
+    }
+
+    /** Jitter in the cache, or a close right after a handshake, raises these figures above 90%. */
+    @ParameterizedTest
+    @EnumSource(names = {"ORIGIN", "CACHE"})
+    void guessesStayFarBelowTheirControls(Experiment experiment) throws Exception {
+        assertThat(experiment.run(OPTIONS))
+                .filteredOn(finding -> finding.limit() != null)
+                .isNotEmpty()
+                .allSatisfy(finding -> {
+                    assertThat(finding.measured().value()).isLessThan(0.7);
+                    assertThat(finding.control().value()).isGreaterThan(0.7);
+                });
+    }
+
+    @Test
+    void findingFailsWithoutTrialsOrWithAnUnsuccessfulControl() {
+        assertThat(new Finding("", Share.of(0, 10), 0.0, Share.of(1, 10)).isPassed())
+                .isTrue();
+        assertThat(new Finding("", Share.of(1, 10), 0.0, Share.of(1, 10)).isPassed())
+                .isFalse();
+        assertThat(new Finding("", Share.of(0, 0), 0.0, Share.of(1, 10)).isPassed())
+                .isFalse();
+        assertThat(new Finding("", Share.of(0, 10), 0.0, Share.of(0, 10)).isPassed())
+                .isFalse();
+    }
+
+    @Test
+    void classifierFindsTheInformativeFeatureAndDoesNotLearnNoise() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Sample> noise = new ArrayList<>();
+        List<Sample> signal = new ArrayList<>();
+        for (int count = 0; count < 20_000; count++) {
+            boolean positive = random.nextBoolean();
+            noise.add(new Sample(positive, random.doubles(10).toArray()));
+            signal.add(new Sample(positive, random.nextDouble(), random.nextDouble() + (positive ? 0.5 : 0)));
+        }
+
+        assertThat(Classifier.measureBalancedAccuracy(noise).value()).isBetween(0.48, 0.52);
+        assertThat(Classifier.measurePrecision(noise).value()).isBetween(0.45, 0.55);
+        assertThat(Classifier.measureBalancedAccuracy(signal).value()).isBetween(0.72, 0.77);
+        assertThat(Classifier.measurePrecision(signal).value()).isEqualTo(1);
+    }
+}
