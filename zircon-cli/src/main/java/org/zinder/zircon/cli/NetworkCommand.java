@@ -1,5 +1,6 @@
 package org.zinder.zircon.cli;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -44,6 +45,13 @@ final class NetworkCommand {
             throws IOException {
         List<InetSocketAddress> seedAddresses =
                 seeds.stream().map(Addresses::parseUnresolved).toList();
+        List<String> hosts =
+                seedAddresses.stream().map(InetSocketAddress::getHostString).toList();
+        if (hosts.stream().anyMatch(NetUtil::isValidIpV4Address)
+                && hosts.stream().anyMatch(NetUtil::isValidIpV6Address)) {
+            throw new IllegalArgumentException(
+                    "--seed mixes IPv4 and IPv6 addresses, but all nodes of a network must use one address family");
+        }
         Authority.create(directory, seedAddresses, replicaCount);
         spec.commandLine()
                 .getErr()

@@ -44,6 +44,14 @@ final class NodeCommand implements Callable<Integer> {
     }
 
     @Option(
+            names = "--port-mapping",
+            paramLabel = "upnp|off",
+            description = "Ask the router to forward the UDP port. Default: off.")
+    void setPortMapping(String text) {
+        options.put(ConfigKey.PORT_MAPPING, text);
+    }
+
+    @Option(
             names = "--api",
             paramLabel = "HOST:PORT",
             description = "Loopback address of the HTTP API. Default: 127.0.0.1 and a free port.")

@@ -72,6 +72,12 @@ class NodeCommandsTest {
     }
 
     @Test
+    void initRefusesSeedsOfBothAddressFamilies() {
+        runCommand("network", "init", directory.resolve("mixed"), "--seed", "127.0.0.1:7477,[::1]:7477")
+                .assertFailure(2, "one address family");
+    }
+
+    @Test
     void badUsageExitsWithTwo() {
         runCommand("nodee").assertFailure(2, "did you mean 'node'");
         runCommand("network").assertFailure(2, "subcommand");

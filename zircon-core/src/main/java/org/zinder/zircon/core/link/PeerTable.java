@@ -234,7 +234,7 @@ public final class PeerTable {
         }
     }
 
-    private void sendStatus(Peer peer) {
+    void sendStatus(Peer peer) {
         peer.sendStatusIfChanged(new PeerStatus(
                 incarnation,
                 peer.getLocalInterest(),

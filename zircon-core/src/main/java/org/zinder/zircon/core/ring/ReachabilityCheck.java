@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.ring;
 
+import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,7 @@ final class ReachabilityCheck {
     private @Nullable InetSocketAddress verifiedAddress;
     private @Nullable Reachability unconfirmedResult;
     private int untestedRoundCount;
+    private boolean addressChanged;
     private boolean running;
     private boolean started;
 
@@ -83,10 +85,8 @@ final class ReachabilityCheck {
         if (!started && peer.isOnRing()) {
             started = true;
             alarm.runWithin(0);
-        } else if (verifiedAddress != null
-                && hasOtherAddress(peer)
-                && !verifiedAddress.equals(peers.findPublicAddress())) {
-            verifiedAddress = null;
+        } else if (hasOtherAddress(peer) && hasAddressChanged()) {
+            addressChanged = true;
             backoff.reset();
             alarm.runWithin(backoff.nextDelay());
         }
@@ -102,6 +102,18 @@ final class ReachabilityCheck {
     private boolean hasOtherAddress(Peer peer) {
         return peer.getStatus() instanceof PeerStatus status
                 && !status.observedAddress().equals(verifiedAddress);
+    }
+
+    /** A symmetric NAT shows each peer another port, so only a new IP address may make an unreachable node reachable. */
+    private boolean hasAddressChanged() {
+        if (addressChanged
+                || verifiedAddress == null
+                || !(peers.findPublicAddress() instanceof InetSocketAddress current)) {
+            return false;
+        }
+        return peers.isOnRing()
+                ? !current.equals(verifiedAddress)
+                : !current.getAddress().equals(verifiedAddress.getAddress());
     }
 
     private void startRound() {
@@ -138,6 +150,11 @@ final class ReachabilityCheck {
             finishRound(backoff.nextDelay());
             return;
         }
+        if (!hasSameAddressFamily(own, tester)) {
+            // Dual-stack testers could dial this node, but its other ring neighbors could not.
+            conclude(Reachability.NONE, own.address());
+            return;
+        }
         if (tested == Reachability.HOLE_PUNCH) {
             dialer.punchHole(tester.address());
         }
@@ -158,16 +175,23 @@ final class ReachabilityCheck {
         });
     }
 
+    private static boolean hasSameAddressFamily(Contact first, Contact second) {
+        return first.address().getAddress() instanceof Inet4Address
+                == second.address().getAddress() instanceof Inet4Address;
+    }
+
     /** Loss or a lying tester can make a result worse, never better, so two rounds must agree on a downgrade. */
     private void conclude(Reachability result, InetSocketAddress address) {
+        boolean verified = verifiedAddress != null && !addressChanged;
         boolean confirmed = result == Reachability.DIRECT
                 || result == unconfirmedResult
-                || (verifiedAddress != null && result == peers.getReachability());
-        if (confirmed || verifiedAddress == null || !peers.isOnRing()) {
+                || (verified && result == peers.getReachability());
+        if (confirmed || !verified || !peers.isOnRing()) {
             setReachability(result);
         }
         unconfirmedResult = confirmed ? null : result;
         verifiedAddress = address;
+        addressChanged = false;
         Duration interval = result == Reachability.NONE ? UNREACHABLE_RECHECK_INTERVAL : RECHECK_INTERVAL;
         finishRound(confirmed ? Alarm.addJitter(interval, host.random()) : backoff.nextDelay());
     }

@@ -10,7 +10,8 @@ public enum ConfigKey {
     API("127.0.0.1:0", "Loopback address of the HTTP API and the web page. Port 0 selects a free port at each start."),
     STORAGE("20GB", "Disk space to donate, such as \"20GB\" or \"7.5GiB\". A reader stores nothing."),
     UPLOAD_LIMIT("auto", "Upload rate, such as \"2MB/s\" or \"16Mbit/s\". \"auto\" uses the measured capacity."),
-    PATH_CACHE("8MiB", "Memory for recently routed chunks, which absorbs demand for popular files.");
+    PATH_CACHE("8MiB", "Memory for recently routed chunks, which absorbs demand for popular files."),
+    PORT_MAPPING("off", "\"upnp\" asks your router to forward the UDP port while the node runs.");
 
     private final String defaultValue;
     private final String description;

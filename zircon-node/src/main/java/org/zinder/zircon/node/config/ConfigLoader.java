@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -36,7 +37,8 @@ public final class ConfigLoader {
                 parseValue(settings, ConfigKey.API, text -> NodeConfig.requireLoopback(Addresses.parse(text))),
                 parseValue(settings, ConfigKey.STORAGE, ConfigLoader::parseStorage),
                 parseValue(settings, ConfigKey.UPLOAD_LIMIT, ConfigLoader::parseUploadLimit),
-                parseValue(settings, ConfigKey.PATH_CACHE, ConfigLoader::parsePathCache));
+                parseValue(settings, ConfigKey.PATH_CACHE, ConfigLoader::parsePathCache),
+                parseValue(settings, ConfigKey.PORT_MAPPING, ConfigLoader::parsePortMapping));
     }
 
     /** Records the options in a new {@code config.toml}, so that a later start without them keeps the same limits. */
@@ -68,6 +70,14 @@ public final class ConfigLoader {
                     + "; lower it, or raise the heap limit with ZIRCON_JAVA_OPTS=-Xmx...");
         }
         return (int) bytes;
+    }
+
+    private static boolean parsePortMapping(String text) {
+        return switch (text.strip().toLowerCase(Locale.ROOT)) {
+            case "upnp" -> true;
+            case "off" -> false;
+            default -> throw new ConfigException("'" + text + "' is not a port mapping protocol; write upnp or off");
+        };
     }
 
     private static int parseUploadLimit(String text) {

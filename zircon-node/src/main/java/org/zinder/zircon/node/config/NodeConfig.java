@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the UDP address for links to other nodes
  * @param apiAddress the TCP address of the HTTP API, on loopback
  * @param storageBytes the disk quota for chunks, which a reader ignores
+ * @param mapsPort whether to ask the router, by UPnP, to forward the port of {@code listenAddress}
  */
 public record NodeConfig(
         Path dataDirectory,
@@ -20,7 +21,8 @@ public record NodeConfig(
         InetSocketAddress apiAddress,
         long storageBytes,
         int uploadBytesPerSecond,
-        int pathCacheBytes) {
+        int pathCacheBytes,
+        boolean mapsPort) {
 
     /** The {@code uploadBytesPerSecond} with which the node uses nearly all of its measured uplink. */
     public static final int NO_UPLOAD_LIMIT = 0;
@@ -31,7 +33,7 @@ public record NodeConfig(
         requireLoopback(apiAddress);
     }
 
-    /** Settings with the default path cache. */
+    /** Settings with the default path cache and without port mapping. */
     public NodeConfig(
             Path dataDirectory,
             @Nullable Path inviteFile,
@@ -46,7 +48,8 @@ public record NodeConfig(
                 apiAddress,
                 storageBytes,
                 uploadBytesPerSecond,
-                Math.toIntExact(Units.parseBytes(ConfigKey.PATH_CACHE.getDefaultValue())));
+                Math.toIntExact(Units.parseBytes(ConfigKey.PATH_CACHE.getDefaultValue())),
+                false);
     }
 
     static InetSocketAddress requireLoopback(InetSocketAddress apiAddress) {

@@ -27,8 +27,8 @@ enum Diagnosis {
             "The network is too small. It needs at least 16 reachable volunteers or publishers; start more nodes."),
     NOT_REACHABLE(
             "warning",
-            "Other nodes cannot reach this one, so it can read but stores nothing. Forward its UDP port in your router"
-                    + " and allow it in your firewall."),
+            "Other nodes cannot reach this one, so it can read but stores nothing. Hole punching failed too. Forward"
+                    + " its UDP port in your router or set --port-mapping upnp, and allow the port in your firewall."),
     DISK_FULL(
             "info",
             "The donated disk space is full, so this node covers fewer keys. Nothing is lost; raise 'storage' to hold"

@@ -18,6 +18,7 @@ import org.zinder.zircon.node.crypto.NodeCryptography;
 import org.zinder.zircon.node.http.ApiServer;
 import org.zinder.zircon.node.identity.Credentials;
 import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.portmapping.PortMapper;
 import org.zinder.zircon.node.store.SqliteChunkStore;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
 import org.zinder.zircon.node.transport.QuicTransport;
@@ -52,6 +53,9 @@ public final class ZirconNode implements AutoCloseable {
                 : resources.push(SqliteChunkStore.open(
                         layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
         transport = resources.push(bindTransport(config, invite.getCredentials(), hooks, loop));
+        if (config.mapsPort()) {
+            resources.push(PortMapper.start(transport.getLocalAddress().getPort()));
+        }
         Host host = new Host(
                 loop,
                 new BufferedSecureRandom(),

@@ -244,10 +244,22 @@ final class QuicLink implements Link {
 
                 roundTripNanos = path.rtt();
                 // Not path.peerAddress(), whose port Netty 4.2.21 reports with swapped bytes.
-                remoteAddress = (InetSocketAddress) Objects.requireNonNull(channel.remoteSocketAddress());
+                updateRemoteAddress((InetSocketAddress) Objects.requireNonNull(channel.remoteSocketAddress()));
                 isLocal |= roundTripNanos < MAX_LOCAL_ROUND_TRIP_NANOS;
                 return;
             }
+        }
+    }
+
+    private void updateRemoteAddress(InetSocketAddress current) {
+        if (!current.equals(remoteAddress)) {
+            remoteAddress = current;
+            // The scheduler may be the caller, and the listener sends a message.
+            context.eventLoop().execute(() -> {
+                if (listener != null && isOpen()) {
+                    listener.onAddressChanged();
+                }
+            });
         }
     }
 

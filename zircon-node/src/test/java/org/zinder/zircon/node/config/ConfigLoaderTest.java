@@ -58,6 +58,7 @@ class ConfigLoaderTest {
             storage = "1,5GB"          | such as 20GB
             storage = ["5GB"]          | expected one value
             upload-limit = "0MB/s"     | below the minimum
+            port-mapping = "yes"       | write upnp or off
             listen = "7000"            | HOST:PORT
             listen = "127.0.0.1:70000" | 65535
             api = "0.0.0.0:8000"       | loopback only

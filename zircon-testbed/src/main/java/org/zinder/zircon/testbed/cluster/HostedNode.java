@@ -27,7 +27,8 @@ record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), address.getPort()),
                 settings.storageBytes(),
                 Math.toIntExact(settings.uploadBytesPerSecond()),
-                Math.toIntExact(settings.pathCacheBytes()));
+                Math.toIntExact(settings.pathCacheBytes()),
+                false);
         AtomicBoolean disconnected = new AtomicBoolean();
         NodeHooks hooks =
                 new NodeHooks(List.of(network.createHandler(address, disconnected::get)), UnaryOperator.identity());
