@@ -74,3 +74,19 @@ denied nothing until the partition healed.
 were 503, and all came from nodes that were starting: one in `wipe-fifth`, and the rest while 100 JVMs started at once.
 An ordinary refusal arrives after 4.80 to 4.82 s, which leaves a cold JVM 0.2 s. The host has a share in this, since even
 a refused connection took the client up to 2.7 s.
+
+### Run 2: a partition of 10 minutes, then every node replaced
+
+    bin/zircon history run --dir DIR --scenario partition-fifth,replace-all --seed 1110965805   # commit 4a81e11
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 96 | 1,363 of 1,363 | 703 | 127 of 127 |
+| A fifth cut off for 10 minutes | 84 | 10,334 of 10,335 | 1,173 | 973 of 973 |
+| After healing | 66 | 1,222 of 1,222 | 750 | 113 of 113 |
+| A tenth replaced each minute, ten times | 102 | 12,783 of 12,785 | 1,196 | 1,169 of 1,169 |
+| After that | 100 | 1,326 of 1,326 | 693 | 122 of 122 |
+| Read-back | | 2,553 of 2,553 chunks, 131 of 131 files | 674 | |
+
+**All promises held.** Every chunk had at least 12 copies at its acknowledgement and at the end, when no original node
+was left. The cut-off side refused 215 chunk inserts, and acknowledged 13 pending ones only after the partition healed.
