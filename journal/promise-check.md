@@ -90,3 +90,14 @@ a refused connection took the client up to 2.7 s.
 
 **All promises held.** Every chunk had at least 12 copies at its acknowledgement and at the end, when no original node
 was left. The cut-off side refused 215 chunk inserts, and acknowledged 13 pending ones only after the partition healed.
+
+### Run 3: all nodes restarted, after a fix
+
+Commit c453c2a refuses chunk requests at once until a node has its first tunnel. The nodes of run 2 were killed and
+restarted with it.
+
+    bin/zircon history run --dir DIR --scenario restart-all --step 10s --seed 3   # commit b7285a9
+
+**`answer-within-5-s` was still broken, 2 times instead of 119**: two 503 answers after 5.2 and 5.5 s, from starting
+nodes, at load 170. All other promises held, and all 157 chunks were read back. The remaining cause is not established.
+The next steps are a run on an idle machine, and a deadline with more than 0.2 s of margin.
