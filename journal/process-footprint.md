@@ -33,6 +33,7 @@ Resident MiB, sampled each second, path cache included; each cell lists the node
 - `TieredStopAtLevel=1` is excluded, since SHA-256 and AES-GCM are fast only with C2's intrinsics.
 - A publishing node misses the goal: its insert window grows the Java heap to 62 MiB, and SerialGC shrinks the heap only in
   a full collection. `-Xmx192m` stays, because an `OutOfMemoryError` is worse than a larger process.
+- Longer transfers later reached 309 MiB: see [CPU and memory](cpu-and-memory.md) for the cause and the fix.
 - Not measured: a node with 80 links, or with a 50 GB store.
 
 ## Start-up

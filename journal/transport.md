@@ -90,8 +90,8 @@ repeated with this change.
 One chunk costs about 0.5 ms of CPU at both ends together on loopback, and 1.35 ms with the impairment, JIT compilation
 included. The profile of the latter is flat: 34% Java, 32% kernel, 22% quiche. Enabling `Unsafe` and disabling Netty's
 leak detection gained 4%. Reading a `ByteBuf` word by word in the parity loop took a quarter of the Java samples, mostly
-in reference-count checks, so it now reads a `ByteBuffer` view. GSO and GRO are not used. They halved the CPU on an
-unpaced link in the earlier measurement, and remain the largest known gain.
+in reference-count checks, so it now reads a `ByteBuffer` view. GSO and GRO were not used. They halved the CPU on an
+unpaced link in the earlier measurement, and were [added later](cpu-and-memory.md).
 
 With 66 nodes and 8,432 link ends in one process, a link end took 7 KiB of heap and about 55 KiB of resident memory in
 total. Idle, all of them together used 13% of a core.
