@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * less often saves uplink and CPU, and delays no message: streams are read as their datagrams arrive.
  */
 final class CodecPair {
-    static final int MAX_ACK_DELAY_MILLIS = 5;
+    static final int MAX_ACK_DELAY_MILLIS = 16;
 
     private static final long MIN_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(MAX_ACK_DELAY_MILLIS - 1);
 
