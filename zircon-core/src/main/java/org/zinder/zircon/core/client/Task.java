@@ -20,7 +20,7 @@ import org.zinder.zircon.core.support.Alarm;
  * is slow, while earlier attempts stay open. Later attempts leave out one color each, which avoids any single bad node.
  */
 final class Task implements Cancellable {
-    private static final int MAX_ATTEMPTS = 8;
+    private static final int MAX_ATTEMPTS = 10;
 
     /** Greedy routing takes less than this for nine of ten fetches, beside the tunnel's round trip. */
     private static final long INTERACTIVE_HEDGE_NANOS = 550_000_000;

@@ -43,6 +43,10 @@ final class TunnelSelector {
             if (!available || !tunnel.isUsable() || !task.permitsExit(tunnel.getExitColor()) || task.isOpenIn(tunnel)) {
                 continue;
             }
+            // When all tunnels have broken at once, the task must keep its attempts for their replacements.
+            if (tunnel.getHealth() == Tunnel.Health.LATE && task.getAttemptCount() > 0) {
+                continue;
+            }
             Window window = task.getWindow(tunnel);
             if (window != null && !window.hasRoom()) {
                 continue;
