@@ -24,4 +24,7 @@ public interface Transport {
 
     /** The configured or measured upload capacity. */
     int getUplinkBytesPerSecond();
+
+    /** The links whose {@link TrafficClass#FETCH} chunks wait for the uplink. A new chunk waits one turn of each. */
+    int countBackloggedLinks();
 }

@@ -7,6 +7,7 @@ import java.util.function.IntSupplier;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
@@ -43,6 +44,9 @@ public final class Router {
 
     /** A link with this much backlog would deliver a chunk after the reader has retried elsewhere. */
     private static final double MAX_LINK_BACKLOG_SECONDS = 1;
+
+    /** With this many links ahead, a detour through the previous hop's next best peer is faster than waiting. */
+    private static final int MAX_BACKLOGGED_LINKS = 10;
 
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(8);
 
@@ -132,9 +136,13 @@ public final class Router {
                 && (sender.getMember().role() != Role.READER || !(route.operation() instanceof Operation.OnChunk))
                 && servedRequestCount < MAX_SERVED_REQUESTS
                 && sender.addServedRequests(0) < MAX_SERVED_REQUESTS_PER_PEER
-                && (!(route.operation() instanceof Operation.Fetch)
-                        || sender.getQueuedBytes()
-                                < MAX_LINK_BACKLOG_SECONDS * host.transport().getUplinkBytesPerSecond());
+                && (!(route.operation() instanceof Operation.Fetch) || canSendChunkSoon(sender));
+    }
+
+    private boolean canSendChunkSoon(Peer receiver) {
+        Transport transport = host.transport();
+        return transport.countBackloggedLinks() < MAX_BACKLOGGED_LINKS
+                && receiver.getQueuedBytes() < MAX_LINK_BACKLOG_SECONDS * transport.getUplinkBytesPerSecond();
     }
 
     private void serveFetch(ChunkKey key, Query.Route route, Consumer<Answer> callback) {

@@ -116,6 +116,11 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public int countBackloggedLinks() {
+        return linkContext.scheduler().countQueues(Priority.FETCH);
+    }
+
+    @Override
     public int getUplinkBytesPerSecond() {
         return linkContext.estimator().getBytesPerSecond();
     }

@@ -30,6 +30,10 @@ final class UplinkScheduler {
         pacer.setCapacityListener(this::writeSlices);
     }
 
+    int countQueues(Priority priority) {
+        return getRotation(priority).size();
+    }
+
     long getBacklogBytes() {
         return backlogBytes;
     }

@@ -95,6 +95,11 @@ public final class HostTap {
         }
 
         @Override
+        public int countBackloggedLinks() {
+            return host.transport().countBackloggedLinks();
+        }
+
+        @Override
         public int getUplinkBytesPerSecond() {
             return host.transport().getUplinkBytesPerSecond();
         }

@@ -54,6 +54,11 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
+    public int countBackloggedLinks() {
+        return process.uplink.countFetchFlows();
+    }
+
+    @Override
     public int getUplinkBytesPerSecond() {
         return (int) Math.min(Integer.MAX_VALUE, process.node.getConditions().uplinkBytesPerSecond());
     }

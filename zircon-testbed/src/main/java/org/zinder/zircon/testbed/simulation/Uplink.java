@@ -161,6 +161,14 @@ final class Uplink {
         return flow;
     }
 
+    int countFetchFlows() {
+        int count = 0;
+        while (count < flows.size() && flows.get(count).trafficClass == TrafficClass.FETCH) {
+            count++;
+        }
+        return count;
+    }
+
     private void addFlow(Flow flow) {
         int index = flows.size();
         while (index > 0 && flows.get(index - 1).trafficClass.compareTo(flow.trafficClass) > 0) {

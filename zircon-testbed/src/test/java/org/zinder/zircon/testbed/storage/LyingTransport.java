@@ -47,6 +47,11 @@ record LyingTransport(Transport delegate, BiFunction<StorageQuery, Answer, Answe
     }
 
     @Override
+    public int countBackloggedLinks() {
+        return delegate.countBackloggedLinks();
+    }
+
+    @Override
     public int getUplinkBytesPerSecond() {
         return delegate.getUplinkBytesPerSecond();
     }
