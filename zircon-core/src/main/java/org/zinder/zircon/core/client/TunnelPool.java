@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -53,6 +54,11 @@ final class TunnelPool implements Tunnel.Listener {
 
     private static final double BUILDS_PER_SECOND = 1;
 
+    /** The intervals between builds on an overloaded host, with and without exits of two colors. */
+    private static final Duration OVERLOADED_BUILD_INTERVAL = Duration.ofSeconds(45);
+
+    private static final Duration OVERLOADED_URGENT_BUILD_INTERVAL = Duration.ofSeconds(5);
+
     /** Small enough that a file spreads over all tunnels, and that the faster ones then take more of it. */
     private static final double INITIAL_FETCH_WINDOW = 18;
 
@@ -62,6 +68,7 @@ final class TunnelPool implements Tunnel.Listener {
     private final Runnable capacityListener;
     private final TokenBucket buildBudget;
     private final Backoff backoff;
+    private final OverloadThrottle throttle;
     private final Alarm maintenanceAlarm;
     private final List<Tunnel> active = new ArrayList<>();
     private final List<Tunnel> expired = new ArrayList<>(0);
@@ -81,6 +88,7 @@ final class TunnelPool implements Tunnel.Listener {
         this.capacityListener = capacityListener;
         this.buildBudget = new TokenBucket(host.scheduler(), BUILD_BURST, BUILDS_PER_SECOND);
         this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(30), host.random());
+        this.throttle = new OverloadThrottle(host);
         this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintain);
     }
 
@@ -160,6 +168,11 @@ final class TunnelPool implements Tunnel.Listener {
             }
             long waitNanos = buildAfterNanos - host.scheduler().getNanoTime();
             Peer guard = waitNanos > 0 ? null : selectGuard();
+            Duration overloadedInterval =
+                    hasTwoExitColors() ? OVERLOADED_BUILD_INTERVAL : OVERLOADED_URGENT_BUILD_INTERVAL;
+            if (guard != null && !throttle.tryAcquire(overloadedInterval, maintenanceAlarm)) {
+                return;
+            }
             if (guard == null || !buildBudget.tryAcquire()) {
                 maintenanceAlarm.runWithin(
                         waitNanos > 0 ? waitNanos : Duration.ofSeconds(1).toNanos());

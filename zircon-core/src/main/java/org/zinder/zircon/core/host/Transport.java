@@ -27,4 +27,12 @@ public interface Transport {
 
     /** The links whose {@link TrafficClass#FETCH} chunks wait for the uplink. A new chunk waits one turn of each. */
     int countBackloggedLinks();
+
+    /**
+     * Whether datagrams have recently waited for the processor. Timeouts then say little about peers, and each further
+     * handshake lengthens the wait, so links and tunnels that can wait are opened slowly.
+     */
+    default boolean isOverloaded() {
+        return false;
+    }
 }

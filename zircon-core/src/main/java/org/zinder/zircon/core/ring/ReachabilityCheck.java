@@ -180,12 +180,12 @@ final class ReachabilityCheck {
                 == second.address().getAddress() instanceof Inet4Address;
     }
 
-    /** Loss or a lying tester can make a result worse, never better, so two rounds must agree on a downgrade. */
+    /** Loss, overload or a lying tester can only make a result worse, so two rounds must agree on a downgrade. */
     private void conclude(Reachability result, InetSocketAddress address) {
         boolean verified = verifiedAddress != null && !addressChanged;
-        boolean confirmed = result == Reachability.DIRECT
-                || result == unconfirmedResult
-                || (verified && result == peers.getReachability());
+        boolean repeated = result == unconfirmedResult || (verified && result == peers.getReachability());
+        boolean confirmed =
+                result == Reachability.DIRECT || (repeated && !host.transport().isOverloaded());
         if (confirmed || !verified || !peers.isOnRing()) {
             setReachability(result);
         }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.link.RoutingTable;
@@ -43,6 +44,7 @@ final class RoutingLinks {
     private static final int MAX_INBOUND_COUNT_PER_OCTAVE = 24;
     private static final Duration FILL_INTERVAL = Duration.ofMillis(200);
     private static final Duration REFILL_DELAY = Duration.ofSeconds(5);
+    private static final Duration OVERLOADED_FILL_INTERVAL = Duration.ofSeconds(45);
 
     private final Host host;
     private final PeerTable peers;
@@ -52,6 +54,7 @@ final class RoutingLinks {
     private final IntSupplier networkSize;
     private final Alarm fillAlarm;
     private final Backoff backoff;
+    private final OverloadThrottle throttle;
     private final @Nullable Peer[] peersByBand = new Peer[MAX_BAND_COUNT];
     private final BitSet attemptedBands = new BitSet();
 
@@ -63,6 +66,7 @@ final class RoutingLinks {
         this.router = router;
         this.ringLinks = ringLinks;
         this.networkSize = networkSize;
+        this.throttle = new OverloadThrottle(host);
         this.fillAlarm = new Alarm(host.scheduler(), this::fillNextBand);
         this.backoff = new Backoff(Duration.ofSeconds(10), Duration.ofMinutes(10), host.random());
     }
@@ -130,6 +134,9 @@ final class RoutingLinks {
         }
         if (!dialer.hasSpareBudget() || ringLinks.getNeighbors().isEmpty()) {
             fillAlarm.runWithin(REFILL_DELAY);
+            return;
+        }
+        if (!throttle.tryAcquire(OVERLOADED_FILL_INTERVAL, fillAlarm)) {
             return;
         }
         attemptedBands.set(band);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
@@ -33,12 +34,18 @@ final class SpareLinks {
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(3);
 
+    /** The intervals between samples on an overloaded host, without and with a tunnel that waits for a spare. */
+    private static final Duration OVERLOADED_SAMPLE_INTERVAL = Duration.ofSeconds(20);
+
+    private static final Duration OVERLOADED_DEMANDED_SAMPLE_INTERVAL = Duration.ofSeconds(3);
+
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
     private final Directory directory;
     private final Alarm alarm;
     private final Backoff backoff;
+    private final OverloadThrottle throttle;
     private final List<Peer> spares = new ArrayList<>();
     private final List<Waiter> waiters = new ArrayList<>(0);
     private final List<Contact> dialed = new ArrayList<>(0);
@@ -51,6 +58,7 @@ final class SpareLinks {
         this.peers = peers;
         this.dialer = dialer;
         this.directory = directory;
+        this.throttle = new OverloadThrottle(host);
         this.alarm = new Alarm(host.scheduler(), this::replenish);
         this.backoff = new Backoff(Duration.ofMillis(100), Duration.ofMinutes(1), host.random());
     }
@@ -108,6 +116,10 @@ final class SpareLinks {
 
     private void replenish() {
         if (sampling || !peers.isOnRing() || listMissingColors().isEmpty()) {
+            return;
+        }
+        if (!throttle.tryAcquire(
+                waiters.isEmpty() ? OVERLOADED_SAMPLE_INTERVAL : OVERLOADED_DEMANDED_SAMPLE_INTERVAL, alarm)) {
             return;
         }
         sampling = true;

@@ -126,6 +126,11 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public boolean isOverloaded() {
+        return linkContext.monitor().isOverloaded();
+    }
+
+    @Override
     public void listen(Consumer<Link> acceptor) {
         router.setAcceptor(acceptor);
     }
