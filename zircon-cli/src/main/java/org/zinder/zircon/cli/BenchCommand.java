@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.config.Units;
 import org.zinder.zircon.testbed.bench.Bench;
 import org.zinder.zircon.testbed.bench.BenchReport;
 import org.zinder.zircon.testbed.bench.Corpus;
@@ -59,12 +60,20 @@ final class BenchCommand implements Callable<Integer> {
         @Nullable
         Path historyDirectory;
 
+        @Option(
+                names = "--bulk-rate",
+                paramLabel = "RATE",
+                description = "Mean rate of the preload and the read-back, such as 1MB/s. Default: unlimited.")
+        @Nullable
+        String bulkRate;
+
         Bench createBench() {
             Cluster opened = cluster.openCluster();
             return new Bench(
                     opened,
                     Objects.requireNonNullElse(
                             historyDirectory, opened.getDirectory().path().resolve("histories")),
+                    bulkRate == null ? Bench.UNLIMITED_RATE : Units.parseRate(bulkRate),
                     cluster::printProgress);
         }
     }

@@ -26,8 +26,14 @@ import org.zinder.zircon.testbed.cluster.ClusterState;
 import org.zinder.zircon.testbed.cluster.Deadline;
 import org.zinder.zircon.testbed.cluster.Parallel;
 
-/** The steps of a benchmark on one host. Each writes a history file to {@code historyDirectory} and returns it. */
-public record Bench(Cluster cluster, Path historyDirectory, Consumer<String> progress) {
+/**
+ * The steps of a benchmark on one host. Each writes a history file to {@code historyDirectory} and returns it.
+ *
+ * @param bulkBytesPerSecond the mean rate of the preload and the read-back, or {@link #UNLIMITED_RATE}
+ */
+public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSecond, Consumer<String> progress) {
+    public static final long UNLIMITED_RATE = Long.MAX_VALUE;
+
     /** Time to open the history and the connections before the first idle measurement. */
     private static final Duration SETUP_DURATION = Duration.ofSeconds(1);
 
@@ -38,6 +44,12 @@ public record Bench(Cluster cluster, Path historyDirectory, Consumer<String> pro
 
     private interface Step {
         void run(RequestExecutor executor, HistoryFile history) throws IOException, InterruptedException;
+    }
+
+    public Bench {
+        if (bulkBytesPerSecond < 1) {
+            throw new IllegalArgumentException("--bulk-rate must be positive, got " + bulkBytesPerSecond + " B/s");
+        }
     }
 
     /** Inserts this host's part of {@code plan} through many nodes at once, and replaces {@code corpus.json}. */
@@ -191,18 +203,22 @@ public record Bench(Cluster cluster, Path historyDirectory, Consumer<String> pro
     }
 
     /** Processes chunks and files at once, with a concurrency that grows with the number of nodes. */
-    private static void forEachItem(RequestExecutor executor, List<Item> chunks, List<Item> files, ItemAction action)
+    private void forEachItem(RequestExecutor executor, List<Item> chunks, List<Item> files, ItemAction action)
             throws IOException, InterruptedException {
         int nodeCount = executor.getPool().getSize();
         int chunkConcurrency = Math.min(2 * nodeCount, MAX_PRELOAD_CHUNK_CONCURRENCY);
         int fileConcurrency = Math.clamp(nodeCount / NODES_PER_CONCURRENT_FILE, 1, MAX_PRELOAD_FILE_CONCURRENCY);
+        TransferPacer pacer = new TransferPacer(bulkBytesPerSecond, System.nanoTime());
         Parallel.forEach(
                 List.of(false, true),
                 2,
                 isFile -> Parallel.forEach(
                         isFile ? files : chunks,
                         isFile ? fileConcurrency : chunkConcurrency,
-                        item -> action.run(item, isFile)));
+                        item -> {
+                            Thread.sleep(pacer.reserveSlot(item.sizeBytes(), System.nanoTime()));
+                            action.run(item, isFile);
+                        }));
     }
 
     private static Item insertItem(RequestExecutor executor, Item item, boolean isFile)

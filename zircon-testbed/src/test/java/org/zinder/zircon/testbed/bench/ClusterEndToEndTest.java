@@ -29,7 +29,7 @@ class ClusterEndToEndTest {
     @Test
     void savedContentSurvivesPartitionWipeAndTheCrashOfAFifth() throws Exception {
         Cluster cluster = new Cluster(directory, _ -> {});
-        Bench bench = new Bench(cluster, directory.resolve("histories"), _ -> {});
+        Bench bench = new Bench(cluster, directory.resolve("histories"), Bench.UNLIMITED_RATE, _ -> {});
         CorpusPlan plan = new CorpusPlan(1, 0, 1, 20, 5, 1, 1, true, true, 100_000, 2_000_000);
         try (var _ = cluster.startAttached(SETTINGS);
                 NodeClients clients = new NodeClients()) {

@@ -1,0 +1,29 @@
+package org.zinder.zircon.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class LivenessMonitorTest {
+    private final LivenessMonitor monitor = new LivenessMonitor(new LinkTable(), 0, 0);
+    private Duration elapsed = Duration.ZERO;
+
+    @Test
+    void lateSweepReportsOverloadUntilPunctualOnesFollow() {
+        sweepWithLag(Duration.ofMillis(10));
+        assertThat(monitor.isOverloaded()).isFalse();
+        sweepWithLag(Duration.ofSeconds(2));
+        sweepWithLag(Duration.ZERO);
+        assertThat(monitor.isOverloaded()).isTrue();
+        for (int count = 0; count < 10; count++) {
+            sweepWithLag(Duration.ZERO);
+        }
+        assertThat(monitor.isOverloaded()).isFalse();
+    }
+
+    private void sweepWithLag(Duration lag) {
+        elapsed = elapsed.plus(LivenessMonitor.SWEEP_INTERVAL).plus(lag);
+        monitor.sweep(elapsed.toNanos(), elapsed.toMillis());
+    }
+}

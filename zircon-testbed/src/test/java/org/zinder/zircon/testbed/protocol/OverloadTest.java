@@ -1,0 +1,77 @@
+package org.zinder.zircon.testbed.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.protocol.Networks.getStatus;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+class OverloadTest {
+    @Test
+    void overloadedNodeJoinsWithFewerDialsAndCatchesUpAfterwards() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 300)) {
+            AtomicBoolean overloaded = new AtomicBoolean(true);
+            SimulatedNode slow = network.createNode(Role.PUBLISHER);
+            slow.setHostWrapper(host -> new Host(
+                    host.scheduler(),
+                    host.random(),
+                    new OverloadedTransport(host.transport(), overloaded),
+                    host.cryptography(),
+                    host.chunkStore(),
+                    host.stateStore()));
+            slow.start();
+            SimulatedNode control = network.addNode(Role.PUBLISHER);
+            network.runFor(Duration.ofSeconds(40));
+            assertThat(List.of(slow, control)).allMatch(node -> getStatus(node).ready());
+            assertThat(getStatus(slow).tunnelCount()).isLessThan(getStatus(control).tunnelCount());
+            assertThat(getDialCount(slow)).isLessThan(getDialCount(control));
+
+            overloaded.set(false);
+            network.runFor(Duration.ofSeconds(15));
+            assertThat(getStatus(slow).tunnelCount()).isGreaterThanOrEqualTo(8);
+        }
+    }
+
+    private static long getDialCount(SimulatedNode node) {
+        return getStatus(node).counters().getOrDefault("dials", 0L);
+    }
+
+    private record OverloadedTransport(Transport delegate, AtomicBoolean overloaded) implements Transport {
+        @Override
+        public void listen(Consumer<Link> acceptor) {
+            delegate.listen(acceptor);
+        }
+
+        @Override
+        public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
+            delegate.dial(address, callback);
+        }
+
+        @Override
+        public void punchHole(InetSocketAddress address) {
+            delegate.punchHole(address);
+        }
+
+        @Override
+        public int getUplinkBytesPerSecond() {
+            return delegate.getUplinkBytesPerSecond();
+        }
+
+        @Override
+        public boolean isOverloaded() {
+            return overloaded.get();
+        }
+    }
+}
