@@ -212,10 +212,8 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
         Parallel.forEach(
                 List.of(false, true),
                 2,
-                isFile -> Parallel.forEach(
-                        isFile ? files : chunks,
-                        isFile ? fileConcurrency : chunkConcurrency,
-                        item -> {
+                isFile ->
+                        Parallel.forEach(isFile ? files : chunks, isFile ? fileConcurrency : chunkConcurrency, item -> {
                             Thread.sleep(pacer.reserveSlot(item.sizeBytes(), System.nanoTime()));
                             action.run(item, isFile);
                         }));

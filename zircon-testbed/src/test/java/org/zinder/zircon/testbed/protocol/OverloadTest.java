@@ -35,7 +35,8 @@ class OverloadTest {
             SimulatedNode control = network.addNode(Role.PUBLISHER);
             network.runFor(Duration.ofSeconds(40));
             assertThat(List.of(slow, control)).allMatch(node -> getStatus(node).ready());
-            assertThat(getStatus(slow).tunnelCount()).isLessThan(getStatus(control).tunnelCount());
+            assertThat(getStatus(slow).tunnelCount())
+                    .isLessThan(getStatus(control).tunnelCount());
             assertThat(getDialCount(slow)).isLessThan(getDialCount(control));
 
             overloaded.set(false);
