@@ -71,6 +71,11 @@ class OverloadTest {
         }
 
         @Override
+        public int countBackloggedLinks() {
+            return delegate.countBackloggedLinks();
+        }
+
+        @Override
         public boolean isOverloaded() {
             return overloaded.get();
         }
