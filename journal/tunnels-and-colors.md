@@ -56,4 +56,5 @@ than six would gain nothing, since six uplinks already fill a 100 Mbit/s downlin
 
 - A middle can answer the handshake itself and so act as an exit that knows the last stem node. That node is the guard
   in half of the tunnels. It still does not learn the guard's clients. A second signature, by the middle, would close it.
-- A guard that breaks a tunnel and sees its neighbor build a new one at once may infer that the neighbor owned it.
+- A guard that breaks a tunnel and sees its neighbor build a new one at once may infer that the neighbor owned it. [The audit](privacy-audit.md)
+  measures this guess as 100% precise.
