@@ -1,6 +1,8 @@
 package org.zinder.zircon.node.runtime;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -113,10 +115,11 @@ final class FileStateStore implements StateStore, AutoCloseable {
         }
 
         Contact toContact() {
+            InetSocketAddress unresolved = Addresses.parseUnresolved(address);
             return new Contact(
                     new NodeId(location, idSuffix),
                     decodeColor(color),
-                    Addresses.parse(address),
+                    new InetSocketAddress(InetAddress.ofLiteral(unresolved.getHostString()), unresolved.getPort()),
                     uplinkBytesPerSecond,
                     needsHolePunch);
         }

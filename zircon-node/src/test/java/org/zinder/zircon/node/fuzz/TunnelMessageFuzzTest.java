@@ -1,0 +1,44 @@
+package org.zinder.zircon.node.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.node.fuzz.MessageFuzzTest.KEY;
+import static org.zinder.zircon.node.fuzz.MessageFuzzTest.STAMPED;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.wire.MalformedMessageException;
+import org.zinder.zircon.core.wire.TunnelMessageCodec;
+
+class TunnelMessageFuzzTest implements FuzzTarget {
+    @Override
+    public List<byte[]> createSeeds() {
+        return Stream.of(
+                        new TunnelMessage.Probe(1),
+                        new TunnelMessage.Submit(2, new Operation.Fetch(KEY), ColorSet.ALL),
+                        new TunnelMessage.Submit(3, new Operation.Insert(STAMPED), ColorSet.ALL),
+                        new TunnelMessage.Result(4, new Answer.ReplicaCount(12)),
+                        new TunnelMessage.Result(5, new FetchResult.Found(STAMPED.chunk())))
+                .map(TunnelMessageCodec::encode)
+                .toList();
+    }
+
+    @Override
+    public boolean checkInput(byte[] input) {
+        TunnelMessage message;
+        try {
+            message = TunnelMessageCodec.decode(ByteBuffer.wrap(input));
+        } catch (MalformedMessageException refusal) {
+            return false;
+        }
+        byte[] encoded = TunnelMessageCodec.encode(message);
+        assertThat(encoded).hasSameSizeAs(input);
+        assertThat(TunnelMessageCodec.decode(ByteBuffer.wrap(encoded))).isEqualTo(message);
+        return true;
+    }
+}
