@@ -36,15 +36,16 @@ final class SqlConnection implements AutoCloseable {
 
     SqlConnection(Path file) throws SQLException {
         SQLiteConfig config = new SQLiteConfig();
-        // In WAL mode only FULL syncs at each commit, and on macOS only fullfsync flushes the drive's cache.
+        // In WAL mode only FULL syncs at each commit.
         config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
-        config.enableFullSync(true);
         config.setCacheSize(-PAGE_CACHE_KIBIBYTES);
         config.setTempStore(SQLiteConfig.TempStore.MEMORY);
         config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
         config.setGetGeneratedKeys(false);
         // The driver reads a question mark in a plain path as the start of its options. A URI escapes it.
         connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+        // On macOS only this flushes the drive's cache. The driver's enableFullSync misspells it, which SQLite ignores.
+        executeOnce("PRAGMA fullfsync = ON");
     }
 
     static boolean isCorruption(Exception failure) {
