@@ -42,7 +42,8 @@ final class FileResponse {
     void send() throws IOException {
         HttpHeaders headers = createHeaders();
         String ifMatch = exchange.getHeader(HttpHeaderNames.IF_MATCH);
-        if (ifMatch != null && !matchesEntityTag(ifMatch)) {
+        // If-Match compares strongly, so a weak tag never matches (RFC 9110, section 13.1.1).
+        if (ifMatch != null && !matchesEntityTag(ifMatch.replace("W/" + entityTag, ""))) {
             throw new Problem(HttpResponseStatus.PRECONDITION_FAILED, "If-Match names another file");
         }
         String ifNoneMatch = exchange.getHeader(HttpHeaderNames.IF_NONE_MATCH);
@@ -72,7 +73,8 @@ final class FileResponse {
 
     private RangeSelection selectRange() {
         String ifRange = exchange.getHeader(HttpHeaderNames.IF_RANGE);
-        return ifRange == null || ifRange.equals(entityTag)
+        // Range is defined for GET only (RFC 9110, section 14.2).
+        return !exchange.isHead() && (ifRange == null || ifRange.equals(entityTag))
                 ? RangeSelection.parse(exchange.getHeader(HttpHeaderNames.RANGE), sizeBytes)
                 : new RangeSelection.Whole();
     }

@@ -70,6 +70,13 @@ class FileEndpointsTest {
     }
 
     @Test
+    void headIgnoresARange() throws Exception {
+        var head = server.sendWithToken(TestServer.API_TOKEN, "HEAD", publishContent(), NO_BODY, "Range", "bytes=1-9");
+        assertThat(head.statusCode()).isEqualTo(200);
+        assertThat(getHeader(head, "content-length")).isEqualTo("1000000");
+    }
+
+    @Test
     void conditionalRequestsCompareTheEntityTag() throws Exception {
         String path = publishContent();
         var head = server.send("HEAD", path, NO_BODY);
@@ -80,7 +87,11 @@ class FileEndpointsTest {
         String tag = getHeader(head, "etag");
         String otherTag = getHeader(server.get(publishContent()), "etag");
         assertThat(server.get(path, "If-None-Match", tag).statusCode()).isEqualTo(304);
+        assertThat(server.get(path, "If-None-Match", "W/" + tag).statusCode()).isEqualTo(304);
         assertThat(server.get(path, "If-Match", otherTag).statusCode()).isEqualTo(412);
+        assertThat(server.get(path, "If-Match", "W/" + tag).statusCode()).isEqualTo(412);
+        assertThat(server.get(path, "If-Match", otherTag + ", " + tag).statusCode())
+                .isEqualTo(200);
         assertThat(server.get(path, "Range", "bytes=1-", "If-Range", tag).statusCode())
                 .isEqualTo(206);
         assertThat(server.get(path, "Range", "bytes=1-", "If-Range", otherTag).statusCode())
