@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.config.ApiEndpoint;
@@ -40,10 +41,14 @@ final class ApiRequest {
         connection.setRequestMethod(method);
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
-        connection.setReadTimeout((int) READ_TIMEOUT.toMillis());
+        setReadTimeout(READ_TIMEOUT);
         setHeader("Authorization", "Bearer " + endpoint.token());
         setHeader("Accept", "*/*");
         setHeader("Content-Type", "application/octet-stream");
+    }
+
+    void setReadTimeout(Duration timeout) {
+        connection.setReadTimeout((int) timeout.toMillis());
     }
 
     void setHeader(String name, String value) {
@@ -135,6 +140,9 @@ final class ApiRequest {
     private <T> T callNode(NodeCall<T> call) throws IOException {
         try {
             return call.run();
+        } catch (SocketTimeoutException e) {
+            throw new IOException(
+                    "the node at " + endpoint.url() + " does not answer; its process may be paused or overloaded", e);
         } catch (IOException e) {
             throw new IOException("the connection to the node at " + endpoint.url() + " failed: " + e.getMessage(), e);
         }

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ public final class ZirconClient {
     /** A range length that extends to the end of the content. */
     public static final long TO_END = -1;
 
+    /** A status waits for no other node, and people ask for it when the node seems stuck. */
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
     private final ApiEndpoint endpoint;
 
     public ZirconClient(ApiEndpoint endpoint) {
@@ -47,7 +51,9 @@ public final class ZirconClient {
     }
 
     public StatusReport getStatus() throws IOException {
-        return JsonMapper.shared().treeToValue(createGet("/v1/status").receiveJson(), StatusReport.class);
+        ApiRequest request = createGet("/v1/status");
+        request.setReadTimeout(STATUS_TIMEOUT);
+        return JsonMapper.shared().treeToValue(request.receiveJson(), StatusReport.class);
     }
 
     /** Posts {@code body} as JSON to an endpoint that has no method here. */
