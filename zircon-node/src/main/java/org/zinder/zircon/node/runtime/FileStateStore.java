@@ -27,6 +27,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileStateStore.class);
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .build();
 
     private final Path file;
@@ -98,7 +99,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
                     decodeColor(color),
                     guards.stream().map(StoredContact::toContact).toList(),
                     knownPeers.stream().map(StoredContact::toContact).toList(),
-                    networkSizePeak);
+                    requireNonNegative("networkSizePeak", networkSizePeak));
         }
     }
 
@@ -120,9 +121,17 @@ final class FileStateStore implements StateStore, AutoCloseable {
                     new NodeId(location, idSuffix),
                     decodeColor(color),
                     new InetSocketAddress(InetAddress.ofLiteral(unresolved.getHostString()), unresolved.getPort()),
-                    uplinkBytesPerSecond,
+                    requireNonNegative("uplinkBytesPerSecond", uplinkBytesPerSecond),
                     needsHolePunch);
         }
+    }
+
+    /** Peers would refuse a negative value as a malformed message. */
+    private static int requireNonNegative(String name, int value) {
+        if (value < 0) {
+            throw new ConfigException(name + " must not be negative, got " + value);
+        }
+        return value;
     }
 
     private static Color decodeColor(int index) {

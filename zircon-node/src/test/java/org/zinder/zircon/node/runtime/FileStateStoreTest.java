@@ -56,6 +56,8 @@ class FileStateStoreTest {
                 "",
                 "null",
                 "{}",
+                "{\"color\":1,\"guards\":[],\"knownPeers\":[]}",
+                "{\"color\":1,\"networkSizePeak\":-1,\"guards\":[],\"knownPeers\":[]}",
                 "{\"color\":",
                 "{\"color\":9,\"networkSizePeak\":0,\"guards\":[],\"knownPeers\":[]}"
             })
