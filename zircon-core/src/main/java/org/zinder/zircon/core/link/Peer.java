@@ -22,11 +22,18 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.support.TokenBucket;
 
 /** The node at the other end of one link: its last status, our open requests to it and our reasons to keep it. */
 public final class Peer implements Neighbor, Link.Listener {
     /** Covers the receiver's processing and uplink queue in the acknowledgement timeout. */
     private static final long ACKNOWLEDGEMENT_SLACK_NANOS = 50_000_000;
+
+    /** Anyone can hold a reader invite, and a reader relays nothing, so its link gets the lower rate. */
+    private static final int READER_MAINTENANCE_QUERIES_PER_SECOND = 10;
+
+    private static final int MEMBER_MAINTENANCE_QUERIES_PER_SECOND = 100;
+    private static final int MAINTENANCE_BURST_SECONDS = 20;
 
     private final PeerTable table;
     private final Scheduler scheduler;
@@ -42,6 +49,7 @@ public final class Peer implements Neighbor, Link.Listener {
     private @Nullable PeerStatus status;
     private @Nullable PeerStatus sentStatus;
     private @Nullable Map<Integer, PendingRequest> pendingRequests;
+    private @Nullable TokenBucket maintenanceBudget;
     private int nextRequestId;
     private int routingHoldCount;
     private int privateHoldCount;
@@ -213,6 +221,9 @@ public final class Peer implements Neighbor, Link.Listener {
                     request.complete(answer);
                 }
             }
+            case Message.Request(int requestId, Query query)
+            when query.isMaintenance() && !tryAdmitMaintenance() ->
+                respond(requestId, FetchResult.RETRY_LATER, TrafficClass.CONTROL);
             case PeerStatus received -> {
                 boolean first = status == null;
                 status = received;
@@ -279,6 +290,16 @@ public final class Peer implements Neighbor, Link.Listener {
 
     void suspectIfSilentSince(long nanos) {
         suspected |= lastReceivedAtNanos <= nanos;
+    }
+
+    private boolean tryAdmitMaintenance() {
+        if (maintenanceBudget == null) {
+            int rate = member.role() == Role.READER
+                    ? READER_MAINTENANCE_QUERIES_PER_SECOND
+                    : MEMBER_MAINTENANCE_QUERIES_PER_SECOND;
+            maintenanceBudget = new TokenBucket(scheduler, rate * MAINTENANCE_BURST_SECONDS, rate);
+        }
+        return maintenanceBudget.tryAcquire();
     }
 
     private Interest getRemoteInterest() {

@@ -6,6 +6,13 @@ import org.zinder.zircon.core.model.Opaque;
 /** The body of a request. */
 public sealed interface Query permits Query.Route, Query.ListNeighbors, Query.OpenTunnel, StorageQuery {
 
+    /** Whether the answer takes about a kilobyte of the highest priority, so that the rate of each peer is limited. */
+    default boolean isMaintenance() {
+        return this instanceof ListNeighbors
+                || this instanceof OpenTunnel
+                || (this instanceof Route route && route.operation() instanceof Operation.Lookup);
+    }
+
     /** Carries {@code operation} greedily toward its location, through nodes of {@code allowedColors} only. */
     record Route(Operation operation, ColorSet allowedColors, int hopLimit) implements Query {}
 

@@ -16,6 +16,9 @@ final class SendQueue {
     /** Charged for each message besides its encoding, so that the byte limits also bound the heap for tiny messages. */
     private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
+    /** A queue below this size ignores the node's backlog, so that peers that do not read cannot block other links. */
+    private static final int GUARANTEED_QUEUE_BYTES = 4096;
+
     final QuicLink link;
     final Priority priority;
 
@@ -40,7 +43,8 @@ final class SendQueue {
     boolean offer(Message message, int sizeBytes) {
         int costBytes = sizeBytes + MESSAGE_OVERHEAD_BYTES;
         if (queuedBytes + costBytes > priority.maxLinkQueueBytes
-                || scheduler.getBacklogBytes() + costBytes > priority.maxNodeBacklogBytes) {
+                || (queuedBytes >= GUARANTEED_QUEUE_BYTES
+                        && scheduler.getBacklogBytes() + costBytes > priority.maxNodeBacklogBytes)) {
             return false;
         }
         messages.add(message);

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.TrafficClass;
 
 /**
  * Decides which bytes use the node's uplink next: the highest priority first, and links in turn within a priority. A
@@ -20,6 +21,7 @@ final class UplinkScheduler {
     private final CodecPair codecs;
     private final Map<Priority, ArrayDeque<SendQueue>> rotations = new EnumMap<>(Priority.class);
     private long backlogBytes;
+    private int contestedSliceCount;
     private boolean isTaskPending;
 
     UplinkScheduler(EventLoop eventLoop, DatagramPacer pacer, RedundancyEncoder redundancy, CodecPair codecs) {
@@ -73,7 +75,7 @@ final class UplinkScheduler {
                 return;
             }
             codecs.endBatch();
-            writeSlice(rotation);
+            writeSlice(shareWithInserts(rotation));
         }
         submitTask();
     }
@@ -86,6 +88,15 @@ final class UplinkScheduler {
             }
         }
         return null;
+    }
+
+    private ArrayDeque<SendQueue> shareWithInserts(ArrayDeque<SendQueue> firstRotation) {
+        ArrayDeque<SendQueue> inserts = getRotation(Priority.INSERT);
+        if (inserts.isEmpty() || firstRotation.element().priority != Priority.FETCH) {
+            return firstRotation;
+        }
+        contestedSliceCount = (contestedSliceCount + 1) % TrafficClass.TURNS_PER_INSERT_TURN;
+        return contestedSliceCount == 0 ? inserts : firstRotation;
     }
 
     private void writeSlice(ArrayDeque<SendQueue> rotation) {

@@ -1,6 +1,5 @@
 package org.zinder.zircon.node.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinder.zircon.core.file.ChunkCipher.BLOCK_BYTES;
@@ -12,7 +11,6 @@ import static org.zinder.zircon.node.transfer.Transfers.readRange;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,12 +23,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinder.zircon.core.file.ChunkCipher;
-import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.MalformedContentException;
 import org.zinder.zircon.core.file.Stripe;
-import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
 
@@ -178,19 +174,9 @@ class FileServiceTest {
 
     @Test
     void manifestThatRepeatsOneChunkIsRefusedAtItsSecondUse() throws IOException {
-        FileKey fileKey = new FileKey(1, 2, 3, 4);
-        ChunkCipher cipher = new ChunkCipher(fileKey);
-        Chunk data = cipher.encrypt(0, 0, new byte[1]);
-        ByteBuffer block =
-                ByteBuffer.allocate(BLOCK_BYTES).put((byte) 1).put((byte) 0).putLong(1L << 44);
-        block.putShort((short) 0).putShort((short) 3).put("a/b".getBytes(UTF_8));
-        while (block.remaining() >= ChunkKey.SIZE_BYTES) {
-            data.getKey().write(block);
-        }
-        Chunk root = cipher.encrypt(0xff, 0, block.array());
-        List.of(data, root).forEach(network::addChunk);
-        assertThatThrownBy(() -> readContent(service, new FileLink(root.getKey(), fileKey)))
-                .isInstanceOf(MalformedContentException.class);
+        FileLink link = Transfers.addRepeatingRoot(network, ContentKind.FILE);
+
+        assertThatThrownBy(() -> readContent(service, link)).isInstanceOf(MalformedContentException.class);
         assertThat(network.getFetchCount()).isLessThan(400);
     }
 }

@@ -14,7 +14,7 @@ import org.zinder.zircon.testbed.impairment.NodeConditions;
 
 /**
  * One node's upload capacity. Control messages and single packets pass at once and charge their time to the chunks that
- * wait. Chunks go one at a time, by strict priority of class and round-robin among the flows of a class.
+ * wait. Chunks go one at a time, by priority of class and round-robin among the flows of a class.
  */
 final class Uplink {
     /** A chunk is refused while this many bytes wait in its flow: one tunnel, or one class of a link. */
@@ -41,6 +41,7 @@ final class Uplink {
     private long smallBusyUntilNanos;
     private long busyUntilNanos;
     private int queuedBytes;
+    private int contestedTurnCount;
 
     Uplink(NodeProcess process) {
         this.process = process;
@@ -134,7 +135,7 @@ final class Uplink {
         if (flows.isEmpty()) {
             return;
         }
-        Flow flow = flows.removeFirst();
+        Flow flow = flows.remove(selectFlowIndex());
         Delivery delivery = flow.deliveries.remove();
         flow.addQueuedBytes(-delivery.sizeBytes);
         transmitChunk(flow.link, delivery);
@@ -144,6 +145,17 @@ final class Uplink {
         if (!flows.isEmpty()) {
             process.schedule(busyUntilNanos - process.getNanoTime(), this::transmitNextChunk);
         }
+    }
+
+    private int selectFlowIndex() {
+        for (int index = 1; flows.getFirst().trafficClass == TrafficClass.FETCH && index < flows.size(); index++) {
+            if (flows.get(index).trafficClass == TrafficClass.INSERT
+                    && !flows.get(index).link.isClosed()) {
+                contestedTurnCount = (contestedTurnCount + 1) % TrafficClass.TURNS_PER_INSERT_TURN;
+                return contestedTurnCount == 0 ? index : 0;
+            }
+        }
+        return 0;
     }
 
     private Flow findOrAddFlow(SimulatedLink link, Delivery delivery) {

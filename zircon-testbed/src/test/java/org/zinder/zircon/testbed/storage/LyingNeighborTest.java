@@ -84,7 +84,7 @@ class LyingNeighborTest {
             archive.preloadChunks(300);
             List<SimulatedNode> nodes = archive.network.getNodes();
             RandomGenerator random = new SplittableRandom(2);
-            LyingTransport.install(nodes.get(5), (query, honest) -> falsify(lie, query, honest, random));
+            StorageLiar.install(nodes.get(5), (query, honest) -> falsify(lie, query, honest, random));
             for (SimulatedNode node : nodes.subList(12, 18)) {
                 node.crash();
                 node.wipeDisk();
@@ -108,7 +108,7 @@ class LyingNeighborTest {
     void liarThatConfirmsEveryKeyCannotCauseTheEvictionOfLastCopies() {
         try (Archive archive = new Archive(3, 24)) {
             List<SimulatedNode> nodes = archive.network.getNodes();
-            LyingTransport.install(
+            StorageLiar.install(
                     nodes.get(4), (query, honest) -> query instanceof StorageQuery.Probe ? KeyState.COMMITTED : honest);
             nodes.forEach(node -> node.getChunkStore().setFailingWrites(true));
             MemoryChunkStore store = nodes.get(8).getChunkStore();

@@ -55,7 +55,7 @@ function fetchInertDocument(url, signal) {
   });
 }
 
-class DocumentCopier {
+export class DocumentCopier {
   #target;
   #baseUrl;
   #collection;

@@ -1,30 +1,38 @@
-package org.zinder.zircon.testbed.storage;
+package org.zinder.zircon.testbed.protocol;
 
 import java.net.InetSocketAddress;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.host.Transport;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Message;
-import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
-/** Replaces a node's answers to storage queries, which makes an otherwise honest node a liar. */
-record LyingTransport(Transport delegate, BiFunction<StorageQuery, Answer, Answer> lie) implements Transport {
-    /** Restarts {@code node} as a liar. {@code lie} maps a query and its honest answer to the answer that is sent. */
-    static void install(SimulatedNode node, BiFunction<StorageQuery, Answer, Answer> lie) {
+/** Lets a test replace the messages that an otherwise honest node sends. Each link gets its own interceptor. */
+public record InterceptingTransport(Transport delegate, Function<Link, Interceptor> interceptorFactory)
+        implements Transport {
+    public interface Interceptor {
+        Message replaceOutbound(Message message);
+
+        void observeInbound(Message message);
+    }
+
+    /** Restarts {@code node} with this transport. */
+    public static void install(
+            SimulatedNode node,
+            Function<Link, Interceptor> interceptorFactory,
+            UnaryOperator<Cryptography> cryptographyWrapper) {
         node.setHostWrapper(host -> new Host(
                 host.scheduler(),
                 host.random(),
-                new LyingTransport(host.transport(), lie),
-                host.cryptography(),
+                new InterceptingTransport(host.transport(), interceptorFactory),
+                cryptographyWrapper.apply(host.cryptography()),
                 host.chunkStore(),
                 host.stateStore()));
         node.restart();
@@ -32,13 +40,12 @@ record LyingTransport(Transport delegate, BiFunction<StorageQuery, Answer, Answe
 
     @Override
     public void listen(Consumer<Link> acceptor) {
-        delegate.listen(link -> acceptor.accept(new LyingLink(link, lie, new HashMap<>())));
+        delegate.listen(link -> acceptor.accept(wrapLink(link)));
     }
 
     @Override
     public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
-        delegate.dial(
-                address, link -> callback.accept(link == null ? null : new LyingLink(link, lie, new HashMap<>())));
+        delegate.dial(address, link -> callback.accept(link == null ? null : wrapLink(link)));
     }
 
     @Override
@@ -56,16 +63,14 @@ record LyingTransport(Transport delegate, BiFunction<StorageQuery, Answer, Answe
         return delegate.getUplinkBytesPerSecond();
     }
 
-    private record LyingLink(
-            Link delegate, BiFunction<StorageQuery, Answer, Answer> lie, Map<Integer, StorageQuery> queriesById)
-            implements Link {
+    private Link wrapLink(Link link) {
+        return new InterceptedLink(link, interceptorFactory.apply(link));
+    }
+
+    private record InterceptedLink(Link delegate, Interceptor interceptor) implements Link {
         @Override
         public boolean send(Message message, TrafficClass trafficClass) {
-            if (message instanceof Message.Response(int requestId, Answer answer)
-                    && queriesById.remove(requestId) instanceof StorageQuery query) {
-                return delegate.send(new Message.Response(requestId, lie.apply(query, answer)), trafficClass);
-            }
-            return delegate.send(message, trafficClass);
+            return delegate.send(interceptor.replaceOutbound(message), trafficClass);
         }
 
         @Override
@@ -73,9 +78,7 @@ record LyingTransport(Transport delegate, BiFunction<StorageQuery, Answer, Answe
             delegate.setListener(new Listener() {
                 @Override
                 public void onMessage(Message message) {
-                    if (message instanceof Message.Request(int requestId, StorageQuery query)) {
-                        queriesById.put(requestId, query);
-                    }
+                    interceptor.observeInbound(message);
                     listener.onMessage(message);
                 }
 
