@@ -50,7 +50,7 @@ final class MessageGenerator {
                 observedId = requestId;
                 observedOpaque = query instanceof Query.OpenTunnel open ? open.handshakeOffer() : observedOpaque;
             }
-            case Message.Response(_, Answer.TunnelOpened(Opaque answer)) -> observedOpaque = answer;
+            case Message.Response(int _, Answer.TunnelOpened(Opaque answer)) -> observedOpaque = answer;
             case Message.TunnelFrame frame -> observedId = frame.tunnelId();
             default -> {}
         }
