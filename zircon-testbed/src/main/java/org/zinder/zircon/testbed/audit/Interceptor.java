@@ -26,6 +26,11 @@ public interface Interceptor {
     /** The node has finished the handshake of a tunnel of its own. */
     default void onHandshakeFinished(Cryptography.TunnelCipher cipher) {}
 
+    /** Returns the plaintext that the node, at either end of a tunnel, sends instead of {@code message}. */
+    default TunnelMessage onSeal(TunnelMessage message) {
+        return message;
+    }
+
     /** Returns the plaintext that the node, as an exit, receives instead of {@code message}. */
     default TunnelMessage onExitReceive(TunnelMessage message) {
         return message;

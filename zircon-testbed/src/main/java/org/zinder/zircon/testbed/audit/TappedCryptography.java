@@ -11,7 +11,7 @@ import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Opaque;
 
-/** Reports a node's handshakes, and the plaintext that it receives as an exit, to its current interceptor. */
+/** Reports a node's handshakes, and the plaintext of its tunnels, to its current interceptor. */
 record TappedCryptography(Cryptography delegate, Supplier<Interceptor> interceptor) implements Cryptography {
     @Override
     public Handshake startHandshake() {
@@ -26,10 +26,11 @@ record TappedCryptography(Cryptography delegate, Supplier<Interceptor> intercept
             @Override
             public @Nullable Established finish(Opaque answer) {
                 Established established = handshake.finish(answer);
-                if (established != null) {
-                    interceptor.get().onHandshakeFinished(established.cipher());
+                if (established == null) {
+                    return null;
                 }
-                return established;
+                interceptor.get().onHandshakeFinished(established.cipher());
+                return new Established(established.exit(), wrapCipher(established.cipher(), false));
             }
         };
     }
@@ -40,18 +41,7 @@ record TappedCryptography(Cryptography delegate, Supplier<Interceptor> intercept
         if (acceptance == null) {
             return null;
         }
-        return new Acceptance(acceptance.answer(), new TunnelCipher() {
-            @Override
-            public Opaque seal(TunnelMessage message) {
-                return acceptance.cipher().seal(message);
-            }
-
-            @Override
-            public @Nullable TunnelMessage open(Opaque frame) {
-                TunnelMessage message = acceptance.cipher().open(frame);
-                return message == null ? null : interceptor.get().onExitReceive(message);
-            }
-        });
+        return new Acceptance(acceptance.answer(), wrapCipher(acceptance.cipher(), true));
     }
 
     @Override
@@ -62,5 +52,20 @@ record TappedCryptography(Cryptography delegate, Supplier<Interceptor> intercept
     @Override
     public boolean verifyStamp(ChunkKey key, Opaque stamp) {
         return delegate.verifyStamp(key, stamp);
+    }
+
+    private TunnelCipher wrapCipher(TunnelCipher cipher, boolean atExit) {
+        return new TunnelCipher() {
+            @Override
+            public Opaque seal(TunnelMessage message) {
+                return cipher.seal(interceptor.get().onSeal(message));
+            }
+
+            @Override
+            public @Nullable TunnelMessage open(Opaque frame) {
+                TunnelMessage message = cipher.open(frame);
+                return message != null && atExit ? interceptor.get().onExitReceive(message) : message;
+            }
+        };
     }
 }

@@ -1,34 +1,35 @@
 package org.zinder.zircon.testbed.protocol;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageNotice;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
-import org.zinder.zircon.core.message.FetchResult;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import org.zinder.zircon.core.model.KeySummary;
-import java.util.List;
-import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
-import org.zinder.zircon.core.message.Operation;
-import org.zinder.zircon.core.message.PeerStatus;
-import org.zinder.zircon.core.message.Query;
-import java.util.random.RandomGenerator;
+import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
-import org.zinder.zircon.core.model.StampedChunk;
-import org.zinder.zircon.core.message.StorageAnswer;
-import org.zinder.zircon.core.message.StorageNotice;
-import org.zinder.zircon.core.message.StorageQuery;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import org.zinder.zircon.core.message.TunnelMessage;
+
 /** Draws messages that the codecs accept, with boundary values, real keys and real nodes in meaningless combinations. */
 final class MessageGenerator {
     private final RandomGenerator random;
@@ -64,7 +65,15 @@ final class MessageGenerator {
             case 2 -> new Message.TunnelFrame(id, random.nextBoolean(), drawOpaque());
             case 3 -> new Message.TunnelClose(id, random.nextBoolean());
             case 4 -> new StorageNotice.Range(drawLocation() & Long.MAX_VALUE);
-            case 5 -> new PeerStatus(drawLocation(), drawOneOf(PeerStatus.Interest.values()), drawOneOf(PeerStatus.Reachability.values()), drawAddress(), drawCount(), drawCount(), drawCount());
+            case 5 ->
+                new PeerStatus(
+                        drawLocation(),
+                        drawOneOf(PeerStatus.Interest.values()),
+                        drawOneOf(PeerStatus.Reachability.values()),
+                        drawAddress(),
+                        drawCount(),
+                        drawCount(),
+                        drawCount());
             default -> new Message.Request(id, drawQuery());
         };
     }
@@ -79,31 +88,66 @@ final class MessageGenerator {
 
     Answer drawAnswer() {
         return switch (random.nextInt(6)) {
-            case 0 -> drawOneOf(FetchResult.NOT_FOUND, FetchResult.RETRY_LATER, new FetchResult.Found(new SimulatedChunk(drawKey())));
-            case 1 -> drawOneOf(new Answer.ReplicaCount(drawCount() & 0xff), new Answer.Outcome(random.nextBoolean()), new Answer.TunnelOpened(drawOpaque()));
+            case 0 ->
+                drawOneOf(
+                        FetchResult.NOT_FOUND,
+                        FetchResult.RETRY_LATER,
+                        new FetchResult.Found(new SimulatedChunk(drawKey())));
+            case 1 ->
+                drawOneOf(
+                        new Answer.ReplicaCount(drawCount() & 0xff),
+                        new Answer.Outcome(random.nextBoolean()),
+                        new Answer.TunnelOpened(drawOpaque()));
             case 2 -> new Answer.Contacts(drawList(40, this::drawContact));
-            case 3 -> drawOneOf(new StorageAnswer.Stored(), new StorageAnswer.Busy(), new StorageAnswer.Copy(drawStampedChunk()), drawOneOf(StorageAnswer.KeyState.values()));
-            default -> new StorageAnswer.Comparison(drawLocation() & Long.MAX_VALUE, drawList(StorageAnswer.Comparison.MAX_KEY_COUNT, this::drawKey), drawList(StorageAnswer.Comparison.PART_COUNT, this::drawSummary));
+            case 3 ->
+                drawOneOf(
+                        new StorageAnswer.Stored(),
+                        new StorageAnswer.Busy(),
+                        new StorageAnswer.Copy(drawStampedChunk()),
+                        drawOneOf(StorageAnswer.KeyState.values()));
+            default ->
+                new StorageAnswer.Comparison(
+                        drawLocation() & Long.MAX_VALUE,
+                        drawList(StorageAnswer.Comparison.MAX_KEY_COUNT, this::drawKey),
+                        drawList(StorageAnswer.Comparison.PART_COUNT, this::drawSummary));
         };
     }
 
     private Query drawQuery() {
-        Operation operation = drawOneOf(drawChunkOperation(), drawChunkOperation(), new Operation.Lookup(drawLocation()), new Operation.PunchHole(drawContact().id(), drawAddress()), new Operation.DialBack(drawContact().id(), drawContact()));
+        Operation operation = drawOneOf(
+                drawChunkOperation(),
+                drawChunkOperation(),
+                new Operation.Lookup(drawLocation()),
+                new Operation.PunchHole(drawContact().id(), drawAddress()),
+                new Operation.DialBack(drawContact().id(), drawContact()));
         return switch (random.nextInt(4)) {
             case 0 -> new Query.Route(operation, drawColors(), drawCount() & 0xff);
-            case 1 -> drawOneOf(new Query.ListNeighbors(), new Query.OpenTunnel(drawOneOf(Query.TunnelPosition.values()), drawOpaque()));
+            case 1 ->
+                drawOneOf(
+                        new Query.ListNeighbors(),
+                        new Query.OpenTunnel(drawOneOf(Query.TunnelPosition.values()), drawOpaque()));
             case 2 -> new StorageQuery.Compare(new Arc(drawLocation(), drawLocation()), drawSummary());
-            default -> drawOneOf(new StorageQuery.Store(drawStampedChunk()), new StorageQuery.Probe(drawKey()), new StorageQuery.Read(drawKey()), new StorageQuery.Pull(drawKey(), random.nextBoolean()));
+            default ->
+                drawOneOf(
+                        new StorageQuery.Store(drawStampedChunk()),
+                        new StorageQuery.Probe(drawKey()),
+                        new StorageQuery.Read(drawKey()),
+                        new StorageQuery.Pull(drawKey(), random.nextBoolean()));
         };
     }
 
     private Operation.OnChunk drawChunkOperation() {
-        return drawOneOf(new Operation.Fetch(drawKey()), new Operation.Insert(drawStampedChunk()), new Operation.CountReplicas(drawKey(), drawColors()));
+        return drawOneOf(
+                new Operation.Fetch(drawKey()),
+                new Operation.Insert(drawStampedChunk()),
+                new Operation.CountReplicas(drawKey(), drawColors()));
     }
 
     private StampedChunk drawStampedChunk() {
         Chunk chunk = new SimulatedChunk(drawKey());
-        return drawOneOf(SimulatedCryptography.stampChunk(chunk), new StampedChunk(chunk, Opaque.of(new byte[StampedChunk.STAMP_SIZE_BYTES])));
+        return drawOneOf(
+                SimulatedCryptography.stampChunk(chunk),
+                new StampedChunk(chunk, Opaque.of(new byte[StampedChunk.STAMP_SIZE_BYTES])));
     }
 
     private Contact drawContact() {
@@ -117,7 +161,9 @@ final class MessageGenerator {
     }
 
     private InetSocketAddress drawAddress() {
-        return drawOneOf(drawElement(nodes).getAddress(), new InetSocketAddress(InetAddress.ofLiteral(drawOneOf("0.0.0.0", "::1")), drawCount() & 0xffff));
+        return drawOneOf(
+                drawElement(nodes).getAddress(),
+                new InetSocketAddress(InetAddress.ofLiteral(drawOneOf("0.0.0.0", "::1")), drawCount() & 0xffff));
     }
 
     private ChunkKey drawKey() {
@@ -137,7 +183,11 @@ final class MessageGenerator {
     }
 
     private long drawLocation() {
-        long base = drawOneOf(0L, Long.MIN_VALUE, random.nextLong(), drawElement(nodes).getMember().getLocation());
+        long base = drawOneOf(
+                0L,
+                Long.MIN_VALUE,
+                random.nextLong(),
+                drawElement(nodes).getMember().getLocation());
         return base + drawOneOf(-1, 0, 0, 1, 63, 64);
     }
 

@@ -19,6 +19,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.wire.MessageCodec;
+import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -44,6 +45,8 @@ class SenselessPeerTest {
             RandomGenerator random = new SplittableRandom(seed);
             SenselessPeer peer = new SenselessPeer(
                     senselessNode, random, new MessageGenerator(random, List.copyOf(network.getNodes()), keys));
+            senselessNode.setHostWrapper(host -> HostTap.wrapHost(host, peer));
+            senselessNode.start();
             network.setObserver((sender, _, message) -> {
                 if (!sender.equals(senselessNode) && !(message instanceof Message.TunnelFrame)) {
                     assertEncodable(message);

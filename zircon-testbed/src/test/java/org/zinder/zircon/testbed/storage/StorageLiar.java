@@ -3,17 +3,20 @@ package org.zinder.zircon.testbed.storage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
+import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageQuery;
-import org.zinder.zircon.testbed.protocol.InterceptingTransport;
+import org.zinder.zircon.testbed.audit.HostTap;
+import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /** Replaces a node's answers to storage queries, which makes an otherwise honest node a liar. */
-final class StorageLiar implements InterceptingTransport.Interceptor {
+final class StorageLiar implements Interceptor {
     private final BiFunction<StorageQuery, Answer, Answer> lie;
-    private final Map<Integer, StorageQuery> queriesById = new HashMap<>();
+    private final Map<RequestKey, StorageQuery> openQueries = new HashMap<>();
+
+    private record RequestKey(Link link, int requestId) {}
 
     private StorageLiar(BiFunction<StorageQuery, Answer, Answer> lie) {
         this.lie = lie;
@@ -21,21 +24,23 @@ final class StorageLiar implements InterceptingTransport.Interceptor {
 
     /** Restarts {@code node} as a liar. {@code lie} maps a query and its honest answer to the answer that is sent. */
     static void install(SimulatedNode node, BiFunction<StorageQuery, Answer, Answer> lie) {
-        InterceptingTransport.install(node, _ -> new StorageLiar(lie), UnaryOperator.identity());
+        node.setHostWrapper(host -> HostTap.wrapHost(host, new StorageLiar(lie)));
+        node.restart();
     }
 
     @Override
-    public Message replaceOutbound(Message message) {
+    public Message onSend(Link link, Message message) {
         return message instanceof Message.Response(int requestId, Answer answer)
-                        && queriesById.remove(requestId) instanceof StorageQuery query
+                        && openQueries.remove(new RequestKey(link, requestId)) instanceof StorageQuery query
                 ? new Message.Response(requestId, lie.apply(query, answer))
                 : message;
     }
 
     @Override
-    public void observeInbound(Message message) {
+    public void onReceive(Link link, Message message, Link.Listener protocol) {
         if (message instanceof Message.Request(int requestId, StorageQuery query)) {
-            queriesById.put(requestId, query);
+            openQueries.put(new RequestKey(link, requestId), query);
         }
+        protocol.onMessage(message);
     }
 }
