@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -24,6 +25,20 @@ class DirectoryIndexTest {
         byte[] listing =
                 new String(encoder.finish(), UTF_8).replace("xxxxxx", path).getBytes(UTF_8);
         assertThatThrownBy(() -> decodeEntries(listing)).hasMessage(EntryPaths.RULES);
+    }
+
+    @Test
+    void versionOneFixtureOpensAndIsReproduced() {
+        byte[] listing = HexFormat.of()
+                .parseHex("01" + "0000000f"
+                        + "000161" + "0002" + "0017" + "0000000000000009"
+                        + "000161" + "0000000000000009" + "0002622f" + "0000000000000000");
+        DirectoryEncoder encoder = new DirectoryEncoder();
+        encoder.addEntry("a", 9);
+        encoder.addEntry("b/", 0);
+
+        assertThat(decodeEntries(listing)).containsExactly(new FileEntry("a", 43, 9), new FileEntry("b/", 52, 0));
+        assertThat(encoder.finish()).isEqualTo(listing);
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.security.cert.X509Certificate;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -26,6 +27,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.node.identity.Credentials;
+import org.zinder.zircon.node.identity.ForgedCredentials;
 import org.zinder.zircon.node.transport.TestNetwork.Node;
 
 class AdmissionTest {
@@ -101,6 +104,25 @@ class AdmissionTest {
             assertThatThrownBy(() -> trustManager.checkServerTrusted(chain, "EdDSA"))
                     .isInstanceOf(CertificateException.class);
         }
+    }
+
+    @Test
+    void admissionSecretWithoutAMembersCertificateAndKeyOpensNoLink() throws Exception {
+        Node member = network.startNode();
+        try (TestNetwork otherNetwork = new TestNetwork()) {
+            Credentials foreigner = otherNetwork.mintCredentials();
+            for (Credentials forged : List.of(
+                    ForgedCredentials.combineCredentials(network.mintCredentials(), foreigner),
+                    ForgedCredentials.copyCertificate(network.mintCredentials(), foreigner))) {
+                Node forger = network.startNode(TestNetwork.ANY_PORT, TransportOptions.DEFAULTS, forged);
+
+                assertThat(network.dial(forger, member.transport().getLocalAddress()))
+                        .isEmpty();
+                assertThat(network.dial(member, forger.transport().getLocalAddress()))
+                        .isEmpty();
+            }
+        }
+        assertThat(member.accepted()).isEmpty();
     }
 
     @Test

@@ -69,7 +69,10 @@ final class TestNetwork implements AutoCloseable {
     }
 
     Node startNode(InetSocketAddress address, TransportOptions options) throws Exception {
-        Credentials credentials = mintCredentials();
+        return startNode(address, options, mintCredentials());
+    }
+
+    Node startNode(InetSocketAddress address, TransportOptions options, Credentials credentials) throws Exception {
         QuicTransport transport = QuicTransport.bind(eventLoop, address, credentials, options);
         transports.add(transport);
         Node node = new Node(transport, credentials, new LinkedBlockingQueue<>());
