@@ -29,6 +29,7 @@ final class Task implements Cancellable {
     private static final long BULK_HEDGE_SLACK_NANOS = 700_000_000;
 
     private static final long FIRST_RETRY_DELAY_NANOS = 25_000_000;
+    private static final int MAX_RETRY_DOUBLINGS = 5;
 
     /** An insert costs k uploads and is slow only under overload, so all its delays and timeouts are this much longer. */
     private static final int INSERT_DELAY_FACTOR = 4;
@@ -144,7 +145,10 @@ final class Task implements Cancellable {
         } else if (attempts.size() < MAX_ATTEMPTS) {
             // A broken tunnel says nothing about the key's neighborhood, so that retry is immediate.
             retryAtNanos = scheduler.getNanoTime()
-                    + (attempt.received ? (FIRST_RETRY_DELAY_NANOS << attempts.size()) * getDelayFactor() : 0);
+                    + (attempt.received
+                            ? (FIRST_RETRY_DELAY_NANOS << Math.min(attempts.size(), MAX_RETRY_DOUBLINGS))
+                                    * getDelayFactor()
+                            : 0);
             scheduleTimers();
         } else if (openAttempts.isEmpty()) {
             fail();

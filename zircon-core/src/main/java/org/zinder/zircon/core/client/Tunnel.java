@@ -12,6 +12,7 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.ring.ContactSampler;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.tunnel.Channel;
 
@@ -73,7 +74,7 @@ final class Tunnel implements Channel.Listener {
         this.scheduler = scheduler;
         this.channel = channel;
         this.listener = listener;
-        this.fetchWindow = new Window(initialFetchWindow);
+        this.fetchWindow = new Window(Math.max(1, initialFetchWindow * getGuardSpeed()));
         this.watchdog = new Alarm(scheduler, this::checkSilence);
         this.roundTripNanos = channel.getOpeningNanos();
         channel.setListener(this);
@@ -81,6 +82,11 @@ final class Tunnel implements Channel.Listener {
 
     Peer getGuard() {
         return channel.getGuard();
+    }
+
+    /** The guard's uplink as a share of 20 Mbit/s, at most 1. Guards are drawn uniformly, but used by their speed. */
+    double getGuardSpeed() {
+        return ContactSampler.getUplinkShare(channel.getGuard().getUplinkBytesPerSecond());
     }
 
     Color getExitColor() {

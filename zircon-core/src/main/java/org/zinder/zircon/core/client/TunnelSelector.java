@@ -20,6 +20,9 @@ final class TunnelSelector {
     /** The share of the load on a guard's other tunnels that delays this one, since they share its uplink. */
     private static final double GUARD_SHARING = 0.8;
 
+    /** A slow guard delays a chunk by its transfer, and by about twice that for the chunks of others ahead of it. */
+    private static final double SLOW_GUARD_WEIGHT = 3;
+
     private TunnelSelector() {}
 
     /** Returns null if no tunnel can take {@code task} now. */
@@ -52,6 +55,7 @@ final class TunnelSelector {
                 continue;
             }
             double nanos = tunnel.getRoundTripNanos() + estimateWaitNanos(tunnels, tunnel, window);
+            nanos += SLOW_GUARD_WEIGHT * REQUEST_NANOS * (1 / tunnel.getGuardSpeed() - 1);
             if (tunnel.getHealth() == Tunnel.Health.LATE || task.hasTried(tunnel)) {
                 nanos += AVOIDANCE_NANOS;
             }

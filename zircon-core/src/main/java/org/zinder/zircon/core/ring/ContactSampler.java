@@ -16,12 +16,17 @@ public final class ContactSampler {
 
     private ContactSampler() {}
 
+    /** An advertised uplink as a share of the highest credited one, from 0.01 to 1. */
+    public static double getUplinkShare(int uplinkBytesPerSecond) {
+        return Math.clamp(uplinkBytesPerSecond / MAX_CREDITED_BYTES_PER_SECOND, 0.01, 1);
+    }
+
     /** Returns up to {@code count} distinct contacts. The weight is quadratic, so slow nodes are seldom drawn. */
     public static List<Contact> drawContacts(List<Contact> contacts, int count, RandomGenerator random) {
         record Ranked(Contact contact, double rank) {}
         List<Ranked> ranked = new ArrayList<>();
         for (Contact contact : contacts) {
-            double share = Math.clamp(contact.uplinkBytesPerSecond() / MAX_CREDITED_BYTES_PER_SECOND, 0.01, 1);
+            double share = getUplinkShare(contact.uplinkBytesPerSecond());
             ranked.add(new Ranked(contact, random.nextExponential() / (share * share)));
         }
         ranked.sort(Comparator.comparingDouble(Ranked::rank));
@@ -29,7 +34,7 @@ public final class ContactSampler {
     }
 
     /**
-     * Draws a guard or a relay of {@code color}. It prefers nodes that need no hole punch, because a request for one
+     * Draws a relay or a reader's guard of {@code color}. It prefers nodes that need no hole punch, because a request for one
      * shows the link to the nodes that route it.
      */
     public static @Nullable Contact drawRelay(

@@ -4,13 +4,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.ring.ContactSampler;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -124,17 +127,31 @@ final class GuardSet {
     private void drawGuard(Slot slot) {
         slot.busy = true;
         directory.sampleContacts(contacts -> {
-            Contact drawn = ContactSampler.drawRelay(
-                    contacts,
-                    peers.getSelf().color(),
-                    contact -> dialer.isDialable(contact) && !isOtherGuard(slot, contact),
-                    host.random());
+            Contact drawn =
+                    selectGuard(contacts, contact -> dialer.isDialable(contact) && !isOtherGuard(slot, contact));
             if (drawn == null) {
                 finishAttempt(slot);
             } else {
                 connect(slot, drawn);
             }
         });
+    }
+
+    /**
+     * A volunteer draws uniformly, whatever the uplink or NAT. Both are public, so a node that they kept from being
+     * anyone's guard would be known to own every tunnel that it opens ({@code deniable}). A reader relays nothing in
+     * any case, and draws fast nodes that it can reach from behind any NAT.
+     */
+    private @Nullable Contact selectGuard(List<Contact> contacts, Predicate<Contact> filter) {
+        Color color = peers.getSelf().color();
+        if (peers.getSelf().role() == Role.READER) {
+            return ContactSampler.drawRelay(contacts, color, filter, host.random());
+        }
+        List<Contact> candidates = contacts.stream()
+                .filter(contact -> contact.color() == color)
+                .filter(filter)
+                .toList();
+        return candidates.isEmpty() ? null : candidates.get(host.random().nextInt(candidates.size()));
     }
 
     private void connect(Slot slot, Contact contact) {
