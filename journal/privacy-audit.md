@@ -39,7 +39,7 @@ The jitter was meant as a protection, and was the largest leak.
   cause is that a download's requests queue behind each other in a small network, and the cache replays that delay.
   Caching only a random share of the chunks would dilute it, at the cost of more load on holders in a crowd. Untried.
 - On `mixed`, the status fields identify nodes that relay few stems, with 99.7% precision. Drawing guards uniformly
-  would close that, and would send downloads through uplinks of 1.5 Mbit/s. Untried.
+  brought it to 59.6%: see [tunnels and colors](tunnels-and-colors.md).
 - Timing tells a guard that its neighbor reads. Delaying the rebuild of a closed tunnel would slow the recovery from a
   mass failure and gain nothing, because the time between a chunk and the next request shows the same.
 - Probing by eviction has no experiment. A hit and a miss take equally long, so an eviction should show nothing.

@@ -52,6 +52,20 @@ The cost is privacy outside the guarantee: a given node is half again as likely 
 suspect that she reads, and colluders get a guard sooner. The share of tunnels that they compromise does not change. More
 than six would gain nothing, since six uplinks already fill a 100 Mbit/s downlink. The tag `baseline` has four.
 
+**Uniform guards for volunteers.** Guards were first drawn by uplink and never behind NAT. The audit showed the price: both
+facts are public, so a slow or NATed volunteer was known to relay nothing and to own every tunnel that it opened.
+Simulator, `mixed`, 1,000 nodes, 400 fetches/s, a fifth crashing, two or three seeds a row:
+
+| Guards | Owner guessed from fields | Chunk p99 s | In the crash minute | Document p50 s | Video at 10 Mbit/s, s |
+|---|---|---|---|---|---|
+| Drawn by uplink | 100% | 2.58, 2.74 | 3.31, 3.56 | 6.2 | 295 |
+| Uniform | not run | 3.43, 3.96 | 4.06, 4.25 | 7.3, 7.6 | 322 |
+| Uniform, used by uplink | 59.6% | 2.29 to 2.47 | 3.33 to 3.76 | 6.5 to 7.1 | 285, 297 |
+
+The last row gives a tunnel through a slow guard a small first window and a penalty in the choice of tunnels. That changes
+only volume, which a guard sees anyway. It costs documents about a tenth on `mixed` and nothing on `reference`. A NATed
+guard needs a routed hole punch, which shows some nodes that the two are linking, though not why.
+
 ## Left open
 
 - A middle can answer the handshake itself and so act as an exit that knows the last stem node. That node is the guard

@@ -122,7 +122,8 @@ final class Bootstrap {
     }
 
     private void runRound() {
-        boolean isolated = peers.getPeers().stream().noneMatch(Peer::isOnRing);
+        long ringPeerCount = peers.getPeers().stream().filter(Peer::isOnRing).count();
+        boolean isolated = ringPeerCount == 0;
         urgent = isolated
                 || !intact.getAsBoolean()
                 || (peers.isOnRing() && peers.getRoutingTable().size() == 0);
@@ -140,6 +141,9 @@ final class Bootstrap {
             dialSeeds(small ? SEEDS_PER_FOUNDING_ROUND : host.random().nextInt(ROUNDS_PER_SEED_CONTACT) == 0 ? 1 : 0);
             dialRemembered(urgent ? 2 : 1);
             lookUpOwnLocation();
+        } else if (ringPeerCount == 1) {
+            // The only peer may answer every lookup with invented contacts.
+            dialSeeds(1);
         }
         alarm.runWithin((urgent ? urgentBackoff : routineBackoff).nextDelay());
     }

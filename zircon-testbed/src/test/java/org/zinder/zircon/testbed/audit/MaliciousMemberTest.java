@@ -222,6 +222,10 @@ class MaliciousMemberTest {
         network.runFor(Duration.ofSeconds(30));
         SimulatedNode attacker = network.getNodes().get(attackerIndex);
         assertThat(network.runUntil(() -> List.of(attacker).containsAll(network.getUnreadyNodes()), TIMEOUT))
+                .as(() -> network.getUnreadyNodes().stream()
+                        .map(node -> node + ": " + node.getProtocolNode().getStatus())
+                        .toList()
+                        .toString())
                 .isTrue();
         return attacker;
     }
