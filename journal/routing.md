@@ -50,7 +50,9 @@ I suspect saturated guards and relays, which cannot refuse part of a tunnel; tha
 
 The first rule asked the neighbor nearest to a lost node for a replacement. That neighbor often knew no further than we
 did, and 60 s after a crash some rings were still incomplete. The node now asks the third neighbor of the lost one's color
-and side, and then repeats routine queries at doubling intervals.
+and side, and then repeats routine queries at doubling intervals. Those went to random neighbors at first, and a healed
+partition of 200 nodes took up to 110 s to complete its ring over 8 seeds. Asking the outermost neighbor of each color
+and side in turn takes at most 60 s.
 
 The first size estimate used the 12th neighbor on each side and read 15% low, because ring links keep only four nodes of a
 color and the 12th link is often not the 12th node. It now sums the arcs of each color.

@@ -33,8 +33,9 @@ final class Evictor {
         this.spaceListener = spaceListener;
         this.sweep = new KeySweep(context, BATCH_SIZE, this::evictIfReplicated);
         this.retryAlarm = context.createAlarm(this::runBatch);
+        // Neighbors take over within a minute or two, and the disk accepts no chunk until a retry notices.
         this.retryBackoff = new Backoff(
-                Duration.ofSeconds(5), Duration.ofMinutes(5), context.host().random());
+                Duration.ofSeconds(5), Duration.ofSeconds(30), context.host().random());
     }
 
     /** Evicts until the store is below {@link #TARGET_FILL_LEVEL}. */

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Dialer;
@@ -15,6 +17,7 @@ import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
@@ -26,13 +29,12 @@ import org.zinder.zircon.core.support.TokenBucket;
 
 /**
  * Keeps links to the nearest nodes of each color on each side. It asks every new neighbor, the node beyond every lost
- * one, and now and then a random one for their neighbors, and dials whichever are nearer than its own.
+ * one, and now and then the outermost ones for their neighbors, and dials whichever are nearer than its own.
  */
 final class RingLinks {
     private static final Duration MIN_STABILIZE_INTERVAL = Duration.ofSeconds(2);
-    private static final Duration MAX_STABILIZE_INTERVAL = Duration.ofMinutes(2);
-    private static final int MIN_QUERIED_RANK = 4;
-    private static final int MAX_QUERIED_RANK = 14;
+    private static final Duration MAX_STABILIZE_INTERVAL = Duration.ofMinutes(4);
+    private static final int COLORS_PER_ROUND = 2;
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
     /**
@@ -56,7 +58,7 @@ final class RingLinks {
     private List<Peer> neighbors = List.of();
     private int openQueryCount;
     private boolean joined;
-    private boolean clockwiseNext;
+    private int nextColorIndex;
 
     RingLinks(Host host, PeerTable peers, Dialer dialer, Runnable changeListener, Consumer<Contact> lossListener) {
         this.host = host;
@@ -215,10 +217,7 @@ final class RingLinks {
      */
     private void queryNodeBeyond(Member missing) {
         List<Peer> outward = missing.getLocation() - location > 0 ? neighbors : neighbors.reversed();
-        outward.stream()
-                .filter(peer -> peer.getMember().color() == missing.color() && !peer.isSuspected())
-                .limit(RingView.NEIGHBORS_PER_COLOR_AND_SIDE - 1)
-                .reduce((_, outer) -> outer)
+        findOuterNeighbor(outward, missing.color(), RingView.NEIGHBORS_PER_COLOR_AND_SIDE - 1)
                 .ifPresent(this::queryNeighbors);
         stabilizeSoon();
     }
@@ -237,20 +236,33 @@ final class RingLinks {
         });
     }
 
-    /** A routine query does not count as open, since nothing suggests that the ring has changed. */
+    /**
+     * The outermost neighbor of a color on one side knows every node of that color on the way to this one, so two rounds
+     * check all slots. A routine query does not count as open, since nothing suggests that the ring has changed.
+     */
     private void stabilize() {
-        if (!neighbors.isEmpty()) {
-            // A neighbor halfway out on one side sees past the ring links of all colors there.
-            int rank = Math.min(neighbors.size() - 1, host.random().nextInt(MIN_QUERIED_RANK, MAX_QUERIED_RANK));
-            clockwiseNext = !clockwiseNext;
-            Peer peer = (clockwiseNext ? neighbors : neighbors.reversed()).get(rank);
-            peer.request(
-                    new Query.ListNeighbors(),
-                    TrafficClass.CONTROL,
-                    QUERY_TIMEOUT,
-                    answer -> offerNeighborList(peer, answer));
+        for (int count = 0; count < COLORS_PER_ROUND; count++) {
+            nextColorIndex = (nextColorIndex + 1) % Color.COUNT;
+            Stream.of(neighbors, neighbors.reversed())
+                    .flatMap(outward ->
+                            findOuterNeighbor(
+                                    outward, Color.ALL.get(nextColorIndex), RingView.NEIGHBORS_PER_COLOR_AND_SIDE)
+                                    .stream())
+                    .forEach(peer -> peer.request(
+                            new Query.ListNeighbors(),
+                            TrafficClass.CONTROL,
+                            QUERY_TIMEOUT,
+                            answer -> offerNeighborList(peer, answer)));
         }
         stabilizeAlarm.runWithin(stabilizeBackoff.nextDelay());
+    }
+
+    /** The last of the first {@code count} responsive neighbors of {@code color}. */
+    private static Optional<Peer> findOuterNeighbor(List<Peer> outward, Color color, int count) {
+        return outward.stream()
+                .filter(peer -> peer.getColor() == color && !peer.isSuspected())
+                .limit(count)
+                .reduce((_, outer) -> outer);
     }
 
     private void notifyIfSettledChanged(boolean wasSettled) {
