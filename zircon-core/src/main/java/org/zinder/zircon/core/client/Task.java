@@ -28,6 +28,7 @@ final class Task implements Cancellable {
     /** A bulk request is hedged when it is this much slower than the tunnel's latest answers. */
     private static final long BULK_HEDGE_SLACK_NANOS = 700_000_000;
 
+    private static final long POSTPONED_CHECK_NANOS = 250_000_000;
     private static final long FIRST_RETRY_DELAY_NANOS = 25_000_000;
     private static final int MAX_RETRY_DOUBLINGS = 5;
 
@@ -222,7 +223,11 @@ final class Task implements Cancellable {
     }
 
     private void scheduleTimers() {
-        alarm.runWithin(Math.min(deadlineNanos, getNextAttemptNanos()) - scheduler.getNanoTime());
+        long delayNanos = Math.min(deadlineNanos, getNextAttemptNanos()) - scheduler.getNanoTime();
+        // A hedge that the downlink postpones is due as soon as the downlink has drained.
+        boolean postponed =
+                !attempts.isEmpty() && attempts.getLast().tunnel.downlink.estimateDrainNanos() > 0;
+        alarm.runWithin(postponed ? Math.min(delayNanos, POSTPONED_CHECK_NANOS) : delayNanos);
     }
 
     private long getNextAttemptNanos() {
@@ -241,6 +246,8 @@ final class Task implements Cancellable {
         }
         Window window = latest.window == null ? tunnel.fetchWindow : latest.window;
         long expectedNanos = Math.max(tunnel.getTargetLatencyNanos(window), window.getRecentLatencyNanos() * 5 / 4);
+        // Tunnels share the downlink unevenly, so a request may wait for twice the mean.
+        expectedNanos = Math.max(expectedNanos, 2 * tunnel.downlink.estimateDrainNanos());
         return latest.sentAtNanos + (expectedNanos + BULK_HEDGE_SLACK_NANOS) * attempts.size() * getDelayFactor();
     }
 

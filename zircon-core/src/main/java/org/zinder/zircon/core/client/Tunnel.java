@@ -32,6 +32,7 @@ final class Tunnel implements Channel.Listener {
 
     private static final double INITIAL_INSERT_WINDOW = 6;
 
+    final Downlink downlink;
     final Window fetchWindow;
     final Window insertWindow = new Window(INITIAL_INSERT_WINDOW);
 
@@ -70,7 +71,8 @@ final class Tunnel implements Channel.Listener {
         void onCapacityFreed();
     }
 
-    Tunnel(Scheduler scheduler, Channel channel, double initialFetchWindow, Listener listener) {
+    Tunnel(Scheduler scheduler, Channel channel, Downlink downlink, double initialFetchWindow, Listener listener) {
+        this.downlink = downlink;
         this.scheduler = scheduler;
         this.channel = channel;
         this.listener = listener;
@@ -127,6 +129,9 @@ final class Tunnel implements Channel.Listener {
         // An insert's receipt waits for the upload of the chunk, so only a probe shows whether the tunnel is alive.
         expectFrame(!(task.getOperation() instanceof Operation.Insert));
         attempts.put(attempt.requestId, attempt);
+        if (window == fetchWindow) {
+            downlink.recordRequest();
+        }
         if (window != null) {
             window.acquire();
         }
@@ -172,6 +177,9 @@ final class Tunnel implements Channel.Listener {
         silentSinceNanos = nowNanos;
         receiptOwed = false;
         setHealth(Health.RESPONSIVE);
+        if (message instanceof TunnelMessage.Result result && result.answer() instanceof FetchResult.Found) {
+            downlink.recordAnswer();
+        }
         Attempt attempt = attempts.get(message.requestId());
         if (attempt == null) {
             if (message.requestId() == probeId) {
@@ -228,6 +236,9 @@ final class Tunnel implements Channel.Listener {
             }
         } else if (silentNanos >= 2 * limitNanos + BROKEN_SILENCE_NANOS) {
             close();
+        } else if (health == Health.LATE && downlink.estimateDrainNanos() > 0) {
+            // A full downlink drops packets, and QUIC's backoff then silences single links for seconds.
+            watchdog.runWithin(SILENCE_SLACK_NANOS);
         } else if (silentNanos >= 2 * limitNanos) {
             watchdog.runWithin(2 * limitNanos + BROKEN_SILENCE_NANOS - silentNanos);
             setHealth(Health.STALLED);

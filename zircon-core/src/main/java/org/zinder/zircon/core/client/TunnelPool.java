@@ -68,6 +68,7 @@ final class TunnelPool implements Tunnel.Listener {
     private final Runnable capacityListener;
     private final TokenBucket buildBudget;
     private final Backoff backoff;
+    private final Downlink downlink;
     private final OverloadThrottle throttle;
     private final Alarm maintenanceAlarm;
     private final List<Tunnel> active = new ArrayList<>();
@@ -89,6 +90,7 @@ final class TunnelPool implements Tunnel.Listener {
         this.buildBudget = new TokenBucket(host.scheduler(), BUILD_BURST, BUILDS_PER_SECOND);
         this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(30), host.random());
         this.throttle = new OverloadThrottle(host);
+        this.downlink = new Downlink(host.scheduler(), active);
         this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintain);
     }
 
@@ -279,7 +281,7 @@ final class TunnelPool implements Tunnel.Listener {
         buildAfterNanos = 0;
         consecutiveFailureCount = 0;
         everBuilt = true;
-        Tunnel tunnel = new Tunnel(host.scheduler(), channel, INITIAL_FETCH_WINDOW, this);
+        Tunnel tunnel = new Tunnel(host.scheduler(), channel, downlink, INITIAL_FETCH_WINDOW, this);
         active.add(tunnel);
         expireSurplus();
         scheduleExpiry(tunnel, MEAN_LIFETIME);

@@ -46,6 +46,7 @@ class LinkFaultTest {
         assertThat(take(local.messages)).isEqualTo(createFrame(0, 100));
         network.run(((QuicLink) remote.link)::refreshRoundTrip);
         assertThat(remote.link.getRemoteAddress().getPort()).isEqualTo(4);
+        assertThat(take(remote.changedPorts)).isBetween(2, 4);
     }
 
     @Test

@@ -113,6 +113,7 @@ final class TestNetwork implements AutoCloseable {
         final Link link;
         final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
         final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+        final BlockingQueue<Integer> changedPorts = new LinkedBlockingQueue<>();
 
         LinkEnd(Link link) {
             this.link = link;
@@ -130,6 +131,11 @@ final class TestNetwork implements AutoCloseable {
         @Override
         public void onMessage(Message message) {
             messages.add(message);
+        }
+
+        @Override
+        public void onAddressChanged() {
+            changedPorts.add(link.getRemoteAddress().getPort());
         }
 
         @Override
