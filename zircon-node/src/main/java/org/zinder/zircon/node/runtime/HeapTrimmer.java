@@ -19,9 +19,13 @@ final class HeapTrimmer implements Runnable {
 
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
+    /** Five minutes. After that any growth is collected, or slow garbage would stay for an hour (journal/soak.md). */
+    static final int MAX_CHECKS_BETWEEN_COLLECTIONS = 1200;
+
     private final LongSupplier committedBytes;
     private final Runnable collector;
     private long collectedBytes;
+    private long checkCount;
 
     HeapTrimmer(LongSupplier committedBytes, Runnable collector) {
         this.committedBytes = committedBytes;
@@ -43,8 +47,10 @@ final class HeapTrimmer implements Runnable {
 
     @Override
     public void run() {
-        if (committedBytes.getAsLong() > collectedBytes + MAX_GROWTH_BYTES) {
+        long allowedGrowthBytes = ++checkCount < MAX_CHECKS_BETWEEN_COLLECTIONS ? MAX_GROWTH_BYTES : 0;
+        if (committedBytes.getAsLong() > collectedBytes + allowedGrowthBytes) {
             collector.run();
+            checkCount = 0;
             collectedBytes = committedBytes.getAsLong();
         }
     }

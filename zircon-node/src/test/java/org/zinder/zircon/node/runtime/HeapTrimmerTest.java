@@ -20,4 +20,14 @@ class HeapTrimmerTest {
         trimmer.run();
         assertThat(collectionCount).isOne();
     }
+
+    @Test
+    void collectsSlowGrowthOncePerInterval() {
+        HeapTrimmer trimmer = new HeapTrimmer(() -> committedBytes, () -> collectionCount++);
+        for (int check = 0; check < 2 * HeapTrimmer.MAX_CHECKS_BETWEEN_COLLECTIONS; check++) {
+            committedBytes++;
+            trimmer.run();
+        }
+        assertThat(collectionCount).isEqualTo(2);
+    }
 }
