@@ -224,7 +224,8 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
         Request request = new Request(Duration.ZERO, isFile ? RequestKind.PUBLISH : RequestKind.INSERT, item, 0, false);
         return executeWithRetries(executor, request, PRELOAD_RETRY_DURATION)
                 .orElseThrow(() -> new IOException("the network refused an insert for "
-                        + PRELOAD_RETRY_DURATION.toMinutes() + " minutes; the nodes' --storage may be too small"));
+                        + PRELOAD_RETRY_DURATION.toMinutes() + " minutes; the nodes' --storage may be too small, or"
+                        + " the hosts may need a lower --bulk-rate"));
     }
 
     /** Each attempt goes to a random node. */

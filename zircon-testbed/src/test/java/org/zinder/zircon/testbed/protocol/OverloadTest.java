@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -24,13 +26,7 @@ class OverloadTest {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 300)) {
             AtomicBoolean overloaded = new AtomicBoolean(true);
             SimulatedNode slow = network.createNode(Role.PUBLISHER);
-            slow.setHostWrapper(host -> new Host(
-                    host.scheduler(),
-                    host.random(),
-                    new OverloadedTransport(host.transport(), overloaded),
-                    host.cryptography(),
-                    host.chunkStore(),
-                    host.stateStore()));
+            slow.setHostWrapper(host -> wrapHost(host, overloaded));
             slow.start();
             SimulatedNode control = network.addNode(Role.PUBLISHER);
             network.runFor(Duration.ofSeconds(40));
@@ -43,6 +39,41 @@ class OverloadTest {
             network.runFor(Duration.ofSeconds(15));
             assertThat(getStatus(slow).tunnelCount()).isGreaterThanOrEqualTo(8);
         }
+    }
+
+    @Test
+    void overloadedNetworkRefusesLookupsButServesChunksAndAdmitsAJoiner() {
+        try (SimulatedNetwork network = new SimulatedNetwork(2, NetworkProfile.REFERENCE)) {
+            AtomicBoolean overloaded = new AtomicBoolean();
+            network.setHostWrapper((_, host) -> wrapHost(host, overloaded));
+            SimulatedNode publisher = network.addNodes(100, Role.PUBLISHER).getFirst();
+            network.runUntilReady(Networks.JOIN_TIMEOUT);
+            ChunkKey key = Networks.saveChunks(network, publisher, 1).getFirst();
+            long refusedBefore = countRefusedRequests(network);
+
+            overloaded.set(true);
+            SimulatedNode joiner = network.addNode(Role.PUBLISHER);
+            network.runFor(Networks.JOIN_TIMEOUT);
+            assertThat(countRefusedRequests(network)).isGreaterThan(refusedBefore + 20);
+            assertThat(getStatus(joiner).ready()).isTrue();
+            assertThat(network.fetch(joiner, key)).isInstanceOf(FetchResult.Found.class);
+        }
+    }
+
+    private static Host wrapHost(Host host, AtomicBoolean overloaded) {
+        return new Host(
+                host.scheduler(),
+                host.random(),
+                new OverloadedTransport(host.transport(), overloaded),
+                host.cryptography(),
+                host.chunkStore(),
+                host.stateStore());
+    }
+
+    private static long countRefusedRequests(SimulatedNetwork network) {
+        return network.getNodes().stream()
+                .mapToLong(node -> getStatus(node).counters().getOrDefault("refused_requests", 0L))
+                .sum();
     }
 
     private static long getDialCount(SimulatedNode node) {
