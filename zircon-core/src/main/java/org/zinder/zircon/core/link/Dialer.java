@@ -25,6 +25,12 @@ public final class Dialer {
     /** Optional links leave this part of the budget to ring links, guards and tunnels. */
     private static final int RESERVED_DIALS = 80;
 
+    /** Tunnels, which any member can open through this node, leave this part to ring links and guards. */
+    private static final int ESSENTIAL_DIALS = 32;
+
+    /** From the start of a dial to the arrival of the peer's status. */
+    private static final int ROUND_TRIPS_PER_DIAL = 2;
+
     private static final long FAILURE_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
 
     private static final long NAT_MAPPING_NANOS = Duration.ofMinutes(2).toNanos();
@@ -49,6 +55,10 @@ public final class Dialer {
 
     public boolean hasSpareBudget() {
         return budget.getTokens() > RESERVED_DIALS;
+    }
+
+    public boolean hasTunnelBudget() {
+        return budget.getTokens() > ESSENTIAL_DIALS;
     }
 
     /** Whether {@code contact} is another node that is linked or has not failed a dial recently. */
@@ -93,6 +103,15 @@ public final class Dialer {
             host.scheduler().schedule(0, () -> callback.accept(null));
             return;
         }
+        if (findResponsivePeer(address) instanceof Peer linked) {
+            // A new link would replace this one and break its tunnels, and any member can name an address to dial.
+            // The delay keeps that member from learning which nodes are linked, since guards are among them.
+            host.scheduler()
+                    .schedule(
+                            ROUND_TRIPS_PER_DIAL * linked.getRoundTripNanos(),
+                            () -> callback.accept(linked.isClosed() ? null : linked));
+            return;
+        }
         counters.increment(Counters.Event.DIALS);
         recordContact(address);
         host.transport().dial(address, link -> {
@@ -120,6 +139,17 @@ public final class Dialer {
     public boolean hasRecentlyContacted(InetSocketAddress address) {
         removeExpiredMappings();
         return contactedAtNanosByAddress.containsKey(address);
+    }
+
+    private @Nullable Peer findResponsivePeer(InetSocketAddress address) {
+        for (Peer peer : peers.getPeers()) {
+            if (peer.getRemoteAddress().equals(address)
+                    && !peer.isSuspected()
+                    && peer.equals(peers.findPeer(peer.getMember().id()))) {
+                return peer;
+            }
+        }
+        return null;
     }
 
     private void removeExpiredMappings() {

@@ -42,8 +42,9 @@ final class Introductions {
         }
     }
 
+    /** The answer does not depend on whether {@code subject} is linked, or any member could list this node's guards. */
     private void dialBack(Contact subject, Consumer<Answer> callback) {
-        if (peers.findPeer(subject.id()) != null || !dialer.hasSpareBudget()) {
+        if (!dialer.hasSpareBudget()) {
             callback.accept(FetchResult.RETRY_LATER);
         } else {
             dialer.dial(subject.address(), peer -> callback.accept(new Answer.Outcome(peer != null)));

@@ -1,0 +1,166 @@
+package org.zinder.zircon.core.link;
+
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.ChunkStore;
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.support.Counters;
+
+/** The link layer of one red volunteer. Its remote nodes accept a dial, send a status and answer nothing else. */
+public final class LinkFixture {
+    public static final Duration ROUND_TRIP = Duration.ofMillis(50);
+
+    private static final int UPLINK_BYTES_PER_SECOND = 2_500_000;
+
+    public final ManualScheduler scheduler = new ManualScheduler();
+    public final Host host = new Host(
+            scheduler,
+            new SplittableRandom(1),
+            new StubTransport(),
+            createUnusedService(Cryptography.class),
+            createUnusedService(ChunkStore.class),
+            createUnusedService(StateStore.class));
+    public final PeerTable peers =
+            new PeerTable(host, new Member(new NodeId(0, 0), Role.VOLUNTEER, Color.RED), new Events());
+    public final Dialer dialer = new Dialer(host, peers, new Counters(), _ -> {});
+
+    private final Map<InetSocketAddress, Member> membersByAddress = new HashMap<>();
+    private Consumer<Peer> peerListener = _ -> {};
+
+    public LinkFixture() {
+        peers.advertiseReachability(Reachability.DIRECT);
+    }
+
+    public void setPeerListener(Consumer<Peer> peerListener) {
+        this.peerListener = peerListener;
+    }
+
+    public Contact addRemoteNode(Color color) {
+        NodeId id = new NodeId(host.random().nextLong(), 0);
+        InetSocketAddress address = createAddress(membersByAddress.size() + 1);
+        membersByAddress.put(address, new Member(id, Role.VOLUNTEER, color));
+        return new Contact(id, color, address, UPLINK_BYTES_PER_SECOND, false);
+    }
+
+    /** Returns the peer, or null if the dial failed. */
+    public @Nullable Peer tryConnect(Contact contact) {
+        List<@Nullable Peer> results = new ArrayList<>();
+        dialer.connect(contact, results::add);
+        scheduler.runFor(ROUND_TRIP.multipliedBy(2));
+        return results.getFirst();
+    }
+
+    public Peer connect(Contact contact) {
+        return Objects.requireNonNull(tryConnect(contact));
+    }
+
+    /** No socket is opened, so an address only names a remote node. */
+    public static InetSocketAddress createAddress(int port) {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    }
+
+    public static <T> T createUnusedService(Class<T> type) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> {
+            throw new AssertionError("unexpected call of " + method);
+        }));
+    }
+
+    private final class Events implements PeerTable.Listener {
+        @Override
+        public void onPeerChanged(Peer peer) {
+            peerListener.accept(peer);
+        }
+
+        @Override
+        public void onMessage(Peer peer, Message message) {}
+    }
+
+    private final class StubTransport implements Transport {
+        @Override
+        public void listen(Consumer<Link> acceptor) {}
+
+        @Override
+        public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
+            Member member = membersByAddress.get(address);
+            scheduler.schedule(
+                    ROUND_TRIP, () -> callback.accept(member == null ? null : new StubLink(member, address)));
+        }
+
+        @Override
+        public void punchHole(InetSocketAddress address) {}
+
+        @Override
+        public int getUplinkBytesPerSecond() {
+            return UPLINK_BYTES_PER_SECOND;
+        }
+    }
+
+    private final class StubLink implements Link {
+        private final Member member;
+        private final InetSocketAddress address;
+
+        StubLink(Member member, InetSocketAddress address) {
+            this.member = member;
+            this.address = address;
+        }
+
+        @Override
+        public Member getRemoteMember() {
+            return member;
+        }
+
+        @Override
+        public InetSocketAddress getRemoteAddress() {
+            return address;
+        }
+
+        @Override
+        public long getRoundTripNanos() {
+            return ROUND_TRIP.toNanos();
+        }
+
+        @Override
+        public long getQueuedBytes() {
+            return 0;
+        }
+
+        @Override
+        public void setListener(Listener listener) {
+            PeerStatus status = new PeerStatus(
+                    1, Interest.ROUTING, Reachability.DIRECT, createAddress(0), UPLINK_BYTES_PER_SECOND, 0, 0);
+            scheduler.schedule(ROUND_TRIP, () -> listener.onMessage(status));
+        }
+
+        @Override
+        public boolean send(Message message, TrafficClass trafficClass) {
+            return true;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
