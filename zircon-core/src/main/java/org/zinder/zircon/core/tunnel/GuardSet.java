@@ -58,10 +58,14 @@ final class GuardSet {
         this.backoff = new Backoff(Duration.ofMillis(250), Duration.ofMinutes(1), host.random());
     }
 
+    /** Guards of another color were saved under another invite. They could see this node's keys ({@code unlinkable}). */
     void start(List<Contact> saved) {
+        List<Contact> ofOwnColor = saved.stream()
+                .filter(contact -> contact.color() == peers.getSelf().color())
+                .toList();
         for (int index = 0; index < TARGET_COUNT; index++) {
             Slot slot = new Slot();
-            slot.contact = index < saved.size() ? saved.get(index) : null;
+            slot.contact = index < ofOwnColor.size() ? ofOwnColor.get(index) : null;
             slots.add(slot);
         }
         fillSlots();

@@ -33,6 +33,7 @@ final class SpareLinks {
     private static final int MAX_WAITER_COUNT = 32;
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(3);
+    private static final Duration BUDGET_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** The intervals between samples on an overloaded host, without and with a tunnel that waits for a spare. */
     private static final Duration OVERLOADED_SAMPLE_INTERVAL = Duration.ofSeconds(20);
@@ -83,7 +84,8 @@ final class SpareLinks {
     }
 
     void onPeerChanged(Peer peer) {
-        if (!peer.isOnRing() && spares.remove(peer)) {
+        // The draws are independent, so one peer may be several spares.
+        while (!peer.isOnRing() && spares.remove(peer)) {
             peer.release(Interest.PRIVATE);
             retrySoon();
         }
@@ -116,6 +118,10 @@ final class SpareLinks {
 
     private void replenish() {
         if (sampling || !peers.isOnRing() || listMissingColors().isEmpty()) {
+            return;
+        }
+        if (!dialer.hasTunnelBudget()) {
+            alarm.runWithin(BUDGET_POLL_INTERVAL);
             return;
         }
         if (!throttle.tryAcquire(

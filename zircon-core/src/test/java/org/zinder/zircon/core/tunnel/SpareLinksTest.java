@@ -1,0 +1,57 @@
+package org.zinder.zircon.core.tunnel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.link.LinkFixture;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Contact;
+
+class SpareLinksTest {
+    private final LinkFixture fixture = new LinkFixture();
+
+    @Test
+    void peerThatWasDrawnTwiceIsNoSpareAfterItsLinkCloses() {
+        Contact contact = fixture.addRemoteNode(Color.BLUE);
+        Peer peer = fixture.connect(contact);
+        SpareLinks spares = startSpareLinks(() -> contact);
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(peer.getPrivateHoldCount()).isEqualTo(2);
+
+        peer.close();
+
+        List<@Nullable Peer> taken = new ArrayList<>();
+        spares.takeSpare(ColorSet.of(Color.BLUE), taken::add);
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(taken).containsExactly(fixture.connect(contact));
+    }
+
+    @Test
+    void floodOfTunnelsLeavesDialsForRingLinksAndGuards() {
+        SpareLinks spares = startSpareLinks(() -> fixture.addRemoteNode(Color.BLUE));
+        for (int count = 0; count < 2000; count++) {
+            spares.takeSpare(ColorSet.of(Color.BLUE), _ -> {});
+            fixture.scheduler.runFor(Duration.ofMillis(50));
+        }
+
+        for (int count = 0; count < 16; count++) {
+            assertThat(fixture.tryConnect(fixture.addRemoteNode(Color.RED))).isNotNull();
+        }
+    }
+
+    private SpareLinks startSpareLinks(Supplier<Contact> candidates) {
+        Directory directory =
+                callback -> fixture.scheduler.schedule(0, () -> callback.accept(List.of(candidates.get())));
+        SpareLinks spares = new SpareLinks(fixture.host, fixture.peers, fixture.dialer, directory);
+        fixture.setPeerListener(spares::onPeerChanged);
+        spares.retrySoon();
+        return spares;
+    }
+}
