@@ -20,6 +20,9 @@ import org.zinder.zircon.core.support.TokenBucket;
 
 /** Passes a request one hop on. If that peer is silent or refuses, it tries the next best while the first stays open. */
 final class Forwarder {
+    /** Each open insert retains its chunk, so these take 16 MiB. Further ones get retry-later. */
+    static final int MAX_OPEN_INSERTS = 512;
+
     private static final int MAX_ATTEMPTS = 4;
 
     /** Each forwarded request earns this share of a reroute, so that failures cannot multiply the load. */
@@ -36,6 +39,7 @@ final class Forwarder {
     private final NextHopSelector selector;
     private final Counters counters;
     private final TokenBucket rerouteBudget;
+    private int openInsertCount;
 
     Forwarder(Scheduler scheduler, NextHopSelector selector, Counters counters) {
         this.selector = selector;
@@ -56,6 +60,14 @@ final class Forwarder {
      * answer that fits the operation. When no such peer responds, {@code deadEnd} produces the answer instead.
      */
     void forward(Query.Route route, long distanceLimit, Consumer<Consumer<Answer>> deadEnd, Consumer<Answer> callback) {
+        if (route.operation() instanceof Operation.Insert) {
+            if (openInsertCount >= MAX_OPEN_INSERTS) {
+                counters.increment(Counters.Event.REFUSED_REQUESTS);
+                callback.accept(FetchResult.RETRY_LATER);
+                return;
+            }
+            openInsertCount++;
+        }
         rerouteBudget.deposit(REROUTES_PER_REQUEST);
         new Forwarding(route, distanceLimit, deadEnd, callback).startAttempt();
     }
@@ -148,6 +160,7 @@ final class Forwarder {
         private void finish(Answer answer) {
             if (!finished) {
                 finished = true;
+                openInsertCount -= route.operation() instanceof Operation.Insert ? 1 : 0;
                 requests.forEach(Cancellable::cancel);
                 callback.accept(answer);
             }

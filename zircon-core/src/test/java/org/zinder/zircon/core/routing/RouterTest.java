@@ -1,0 +1,51 @@
+package org.zinder.zircon.core.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.core.link.LinkFixture;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.support.Counters;
+
+class RouterTest {
+    private static final Operation.Insert INSERT = new Operation.Insert(
+            new StampedChunk(Chunk.of(new byte[Chunk.SIZE_BYTES]), Opaque.of(new byte[StampedChunk.STAMP_SIZE_BYTES])));
+
+    private final LinkFixture fixture = new LinkFixture();
+    private final Router router = new Router(
+            fixture.host,
+            fixture.peers,
+            () -> 16,
+            new NodeSettings(fixture.peers.getSelf(), List.of(), 12),
+            LinkFixture.createUnusedService(Destination.class),
+            new Counters());
+
+    @Test
+    void exitRetainsABoundedNumberOfInsertsForASilentPeer() {
+        Peer silentPeer = fixture.connect(fixture.addRemoteNode(Color.BLUE));
+        List<Answer> answers = new ArrayList<>();
+        for (int count = 0; count < Forwarder.MAX_OPEN_INSERTS + 3; count++) {
+            router.routeFromExit(INSERT, ColorSet.ALL, answers::add);
+        }
+        assertThat(answers).hasSize(3).containsOnly(FetchResult.RETRY_LATER);
+
+        fixture.scheduler.runFor(Duration.ofMinutes(1));
+        silentPeer.onMessage(new Message.Accepted(0));
+        router.routeFromExit(INSERT, ColorSet.ALL, answers::add);
+
+        assertThat(silentPeer.getPendingRequestCount()).isOne();
+    }
+}
