@@ -114,6 +114,11 @@ public final class LinkFixture {
         public void punchHole(InetSocketAddress address) {}
 
         @Override
+        public int countBackloggedLinks() {
+            return 0;
+        }
+
+        @Override
         public int getUplinkBytesPerSecond() {
             return UPLINK_BYTES_PER_SECOND;
         }
