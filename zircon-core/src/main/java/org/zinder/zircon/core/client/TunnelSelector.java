@@ -2,10 +2,11 @@ package org.zinder.zircon.core.client;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.link.Peer;
 
 /** Chooses the tunnel in which a task is expected to finish first. */
 final class TunnelSelector {
-    /** A file uses at most this many tunnels for its bulk requests. Those built after it starts stay free. */
+    /** Past this many tunnels, a file claims only one through a guard that it does not use yet. The rest stay free. */
     private static final int MAX_OWNED_COUNT = 8;
 
     /** The time that a full window needs to drain. */
@@ -42,7 +43,10 @@ final class TunnelSelector {
         Tunnel best = null;
         double bestNanos = Double.MAX_VALUE;
         for (Tunnel tunnel : tunnels) {
-            boolean available = tunnel.owner == session || (tunnel.owner == null ? mayClaim : mayShare);
+            boolean available = tunnel.owner == session
+                    || (tunnel.owner == null
+                            ? mayClaim || !ownsTunnelThrough(tunnels, session, tunnel.getGuard())
+                            : mayShare);
             if (!available || !tunnel.isUsable() || !task.permitsExit(tunnel.getExitColor()) || task.isOpenIn(tunnel)) {
                 continue;
             }
@@ -65,6 +69,15 @@ final class TunnelSelector {
             }
         }
         return best;
+    }
+
+    private static boolean ownsTunnelThrough(List<Tunnel> tunnels, Session session, Peer guard) {
+        for (Tunnel tunnel : tunnels) {
+            if (tunnel.owner == session && tunnel.getGuard() == guard) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static double estimateWaitNanos(List<Tunnel> tunnels, Tunnel tunnel, @Nullable Window window) {
