@@ -1,0 +1,93 @@
+# Fuzzing and hardening
+
+Every parser takes bytes from a stranger or from a damaged disk. The property tests changed one byte of a valid input,
+and nothing tested a member that sends valid messages in bad faith. [docs/testing.md](../docs/testing.md) has the commands.
+
+## Parsers
+
+Jazzer 0.30.0, 10 minutes a target, all 15 at once on an 8-core VM. A target is a plain test class that takes a byte
+array, so `bin/test` replays it without Jazzer's agent. `Invite` also tries its input under a valid checksum, and
+`Manifest` encrypts it, because mutation alone passes neither.
+
+| Target | Parses | Executions | Edges | Findings |
+|---|---|---|---|---|
+| `Message` | Link messages, storage ones too | 77.6 million | 466 | 1 |
+| `TunnelMessage` | Tunnel plaintext | 91.6 million | 290 | |
+| `Stream` | Hello and frames, in pieces | 25.6 million | 45 | |
+| `Datagram` | Admission, parity, DATAGRAM frames | 74.4 million | 122 | |
+| `Certificate` | Member certificates | 20.1 million | 1,168 | |
+| `Handshake` | Tunnel offers and answers | 2.1 million | 68 | |
+| `Invite` | Text and payload | 5.0 million | 1,207 | |
+| `Link` | Pasted links | 15.0 million | 85 | |
+| `Manifest` | Roots and index blocks | 3.9 million | 164 | |
+| `Directory` | Listings, published and read back | 6.3 million | 649 | |
+| `Range` | The header | 109.3 million | 35 | |
+| `Request` | Paths, queries, headers and JSON, at a real server | 0.68 million, and 0.61 after the HTTP fixes | 8,381 | |
+| `Units` | Sizes, rates, addresses | 26.2 million | 53 | |
+| `Config` | `config.toml` | 0.91 million | 2,160 | |
+| `StateFile` | `state.json` | 0.50 million, and 1.30 after the fixes | | 2, 3 |
+
+Edges include Jackson, Netty's HTTP codec and Bouncy Castle's ASN.1, but not the JDK. `Range` and `Units` are mostly
+regular expressions, so they get little guidance. `Handshake` cannot forge an answer that decrypts;
+`TunnelHandshakeTest` covers what lies behind that check. The reruns used a shared 32-core machine.
+
+1. An IPv4 address mapped into IPv6 decodes to the IPv4 address, so one message has two encodings. Nothing hashes or
+   signs encoded messages, and refusing the long form could break dual-stack sockets. The target's check was relaxed
+   for this case, after a 5 s trial and before the timed run.
+2. A negative uplink in `state.json` was accepted, and is malformed on the wire. Now refused.
+3. The same input lacked `color`: a missing number became 0. A missing `networkSizePeak` disabled the size test
+   silently. Now refused.
+
+Writing that target also showed that a host name in `state.json` went to the resolver. Only IP literals pass now.
+
+The HTML sanitizer is JavaScript on the browser's parser, so Jazzer cannot reach it. A seeded grammar without coverage
+guidance ran 2 million documents in 12 minutes without a finding. With the URL check removed it fails on the first seed.
+
+## A senseless peer
+
+`SenselessPeerTest` joins a volunteer or a reader to 28 simulated nodes for four minutes. It replaces a fifth of its
+answers and tunnel messages, and adds random messages with reused ids and boundary values. 200 seeds of each role gave
+no exception, no failed fetch or insert, and no malformed message from an honest node.
+
+The first version required all nodes to be ready at the last instant, and failed on one of 400 runs: a node was between
+two reconciliations and abstained. It became ready again while the peer continued, so the test now allows 30 s.
+
+## Floods
+
+`FloodTest` sends 10,000 requests a second from one link to a simulated node with a 20 Mbit/s uplink. That node's own
+fetches take 467 ms and its inserts 1,300 ms without the flood.
+
+| Request | Before | Fetch after | Insert after |
+|---|---|---|---|
+| List neighbors | Fetches fail | 595 ms | 1,352 ms |
+| Lookup | Fetches fail | 667 ms | 1,480 ms |
+| Fetch | No insert in 2 minutes | 452 ms | 1,816 ms |
+| Read | No insert in 2 minutes | 456 ms | 1,824 ms |
+| Pull; compare | Unaffected | 455; 454 ms | 1,376; 1,324 ms |
+
+- A few bytes bought a kilobyte of the highest priority, with any invite. The transport's 20,000 messages a second are far
+  too many for that, so each link now has a budget for such queries. This fixed the first two rows.
+- Strict priority let fetches starve inserts. A byte budget for each peer was rejected without a trial: it needs the
+  uplink's rate, which is unknown on local links. Inserts now get one turn in 8, which fixed the next two rows.
+- The queues of two links could fill the node's backlog, after which every link refused chunks. A nearly empty queue
+  now ignores that limit.
+- The transport's rate limit holds on average only. QUIC buffers a stream window behind a dropped datagram and delivers
+  it at once: 125,200 messages of 8 bytes passed in 3.3 s. The excess is charged afterwards.
+
+A flood over real QUIC fits a heap of 64 MiB. 96 concurrent requests for roots of 16 TiB and a page table of 55,000
+rows fit 96 MiB, beside an ordinary download.
+
+Still open, from reading the code:
+
+- Limits apply to a link, and a reader may open 64 from each address.
+- Repair has no minimum share, so a member that saturates a node with fetches stops that node's repair uploads.
+- QUIC's receive buffers, 4 MiB a link at first, are native memory and have no total limit.
+
+## The code against its dependencies
+
+| Dependency | Checked | Result |
+|---|---|---|
+| sqlite-jdbc 3.54.1.0 | The bytecode of `SQLiteConfig`; each pragma read back | `enableFullSync` sets `fullsync`, but SQLite's pragma is `fullfsync`, and it ignores unknown ones. On macOS a commit did not flush the drive's cache. Fixed. |
+| HTTP (RFC 9110) | Ranges and preconditions | `Range` applied to `HEAD`, and `If-Match` accepted a weak tag. Both fixed. |
+| Netty QUIC | `QuicheQuicCodec` and `QuicheQuicServerCodec`, at upstream commits that may differ from 4.2.21 | Version negotiation and retry are its only replies without a connection, and neither is reachable. A recorded Initial also gets a reply from any other node, which the docs now say. |
+| TLS | Real handshakes in both directions | The admission secret with a foreign certificate, or with a member's certificate and another key, opens no link. |
