@@ -7,12 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
-import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.support.Alarm;
-import org.zinder.zircon.core.support.Backoff;
 import org.zinder.zircon.core.support.Counters;
-import org.zinder.zircon.core.support.TokenBucket;
 import org.zinder.zircon.core.tunnel.Channel;
 import org.zinder.zircon.core.tunnel.Tunnels;
 
@@ -29,13 +26,7 @@ final class TunnelPool implements Tunnel.Listener {
 
     private static final int REMEMBERED_FAILURE_COUNT = 16;
 
-    /** After this many failures in a row, tunnels are built one at a time. */
-    private static final int MAX_PARALLEL_FAILURES = 6;
-
-    /** The longest pause between builds while a request waits for its first tunnel. */
-    private static final long MAX_DEMANDED_PAUSE_NANOS = 1_000_000_000;
-
-    /** Enough tunnels that no file has used, to stripe the next file over all guards. */
+    /** Enough tunnels that no file has used, to stripe the next file over several guards. */
     static final int STRIPE_WIDTH = 4;
 
     private static final int MAX_COUNT = 20;
@@ -49,16 +40,6 @@ final class TunnelPool implements Tunnel.Listener {
 
     private static final int MAX_DELAYED_CLOSE_COUNT = TARGET_COUNT;
 
-    /** Limits the dials and handshakes that this node causes at relays. */
-    private static final int BUILD_BURST = 48;
-
-    private static final double BUILDS_PER_SECOND = 1;
-
-    /** The intervals between builds on an overloaded host, with and without exits of two colors. */
-    private static final Duration OVERLOADED_BUILD_INTERVAL = Duration.ofSeconds(45);
-
-    private static final Duration OVERLOADED_URGENT_BUILD_INTERVAL = Duration.ofSeconds(5);
-
     /** Small enough that a file spreads over all tunnels, and that the faster ones then take more of it. */
     private static final double INITIAL_FETCH_WINDOW = 18;
 
@@ -66,18 +47,14 @@ final class TunnelPool implements Tunnel.Listener {
     private final Tunnels tunnels;
     private final Counters counters;
     private final Runnable capacityListener;
-    private final TokenBucket buildBudget;
-    private final Backoff backoff;
     private final Downlink downlink;
-    private final OverloadThrottle throttle;
+    private final BuildPacer pacer;
     private final Alarm maintenanceAlarm;
     private final List<Tunnel> active = new ArrayList<>();
     private final List<Tunnel> expired = new ArrayList<>(0);
     private final List<Tunnel> draining = new ArrayList<>(0);
     private final List<Peer> buildingGuards = new ArrayList<>(0);
     private final List<Peer> failedGuards = new ArrayList<>(0);
-    private long buildAfterNanos;
-    private int consecutiveFailureCount;
     private int delayedCloseCount;
     private boolean everBuilt;
 
@@ -87,11 +64,9 @@ final class TunnelPool implements Tunnel.Listener {
         this.tunnels = tunnels;
         this.counters = counters;
         this.capacityListener = capacityListener;
-        this.buildBudget = new TokenBucket(host.scheduler(), BUILD_BURST, BUILDS_PER_SECOND);
-        this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(30), host.random());
-        this.throttle = new OverloadThrottle(host);
         this.downlink = new Downlink(host.scheduler(), active);
         this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintain);
+        this.pacer = new BuildPacer(host, maintenanceAlarm);
     }
 
     /** A live view of the tunnels that take new requests. */
@@ -123,7 +98,7 @@ final class TunnelPool implements Tunnel.Listener {
 
     /** Ends a long pause after failures, because a new guard has linked or a request has no tunnel. */
     void shortenBuildPause() {
-        buildAfterNanos = Math.min(buildAfterNanos, host.scheduler().getNanoTime() + MAX_DEMANDED_PAUSE_NANOS);
+        pacer.shortenPause();
         maintainSoon();
     }
 
@@ -165,19 +140,15 @@ final class TunnelPool implements Tunnel.Listener {
             maintenanceAlarm.runWithin(DRAIN_INTERVAL);
         }
         while (countMissing() > buildingGuards.size() && active.size() + buildingGuards.size() < MAX_COUNT) {
-            if (consecutiveFailureCount >= MAX_PARALLEL_FAILURES && !buildingGuards.isEmpty()) {
+            if (pacer.isPaused(buildingGuards.size())) {
                 return;
             }
-            long waitNanos = buildAfterNanos - host.scheduler().getNanoTime();
-            Peer guard = waitNanos > 0 ? null : selectGuard();
-            Duration overloadedInterval =
-                    hasTwoExitColors() ? OVERLOADED_BUILD_INTERVAL : OVERLOADED_URGENT_BUILD_INTERVAL;
-            if (guard != null && !throttle.tryAcquire(overloadedInterval, maintenanceAlarm)) {
+            Peer guard = selectGuard();
+            if (guard == null) {
+                maintenanceAlarm.runWithin(BuildPacer.POLL_INTERVAL);
                 return;
             }
-            if (guard == null || !buildBudget.tryAcquire()) {
-                maintenanceAlarm.runWithin(
-                        waitNanos > 0 ? waitNanos : Duration.ofSeconds(1).toNanos());
+            if (!pacer.tryAcquire(!hasTwoExitColors())) {
                 return;
             }
             buildingGuards.add(guard);
@@ -266,20 +237,16 @@ final class TunnelPool implements Tunnel.Listener {
         maintainSoon();
         if (channel == null) {
             counters.increment(Counters.Event.TUNNEL_BUILD_FAILURES);
-            consecutiveFailureCount++;
             failedGuards.add(guard);
             if (failedGuards.size() > REMEMBERED_FAILURE_COUNT) {
                 failedGuards.removeFirst();
             }
-            buildAfterNanos =
-                    host.scheduler().getNanoTime() + backoff.nextDelay().toNanos();
+            pacer.recordFailure();
             return;
         }
         counters.increment(Counters.Event.TUNNELS_BUILT);
         failedGuards.removeIf(failed -> failed == guard || failed.isClosed());
-        backoff.reset();
-        buildAfterNanos = 0;
-        consecutiveFailureCount = 0;
+        pacer.recordSuccess();
         everBuilt = true;
         Tunnel tunnel = new Tunnel(host.scheduler(), channel, downlink, INITIAL_FETCH_WINDOW, this);
         active.add(tunnel);
