@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -85,6 +86,12 @@ public final class PeerTable {
 
     public @Nullable Peer findPeer(NodeId id) {
         return volunteersById.get(id);
+    }
+
+    /** A random linked node that has a ring position, or null if there is none. */
+    public @Nullable Peer drawRingPeer() {
+        List<Peer> ringPeers = peers.stream().filter(Peer::isOnRing).toList();
+        return ringPeers.isEmpty() ? null : ringPeers.get(host.random().nextInt(ringPeers.size()));
     }
 
     public Reachability getReachability() {

@@ -115,9 +115,8 @@ final class Bootstrap {
 
     /** Looks up this node's location through a random ring peer, and offers the result to the ring links. */
     void lookUpOwnLocation() {
-        List<Peer> ringPeers = peers.getPeers().stream().filter(Peer::isOnRing).toList();
-        if (!ringPeers.isEmpty()) {
-            lookUpOwnLocationThrough(ringPeers.get(host.random().nextInt(ringPeers.size())));
+        if (peers.drawRingPeer() instanceof Peer peer) {
+            lookUpOwnLocationThrough(peer);
         }
     }
 

@@ -9,11 +9,11 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Member;
 
 /** Selects the nearest nodes of each color on each side of a location. */
-final class RingSlots {
+public final class RingSlots {
     private RingSlots() {}
 
     /** Returns the members of {@code nodes} that occupy a slot, in clockwise order from {@code origin}. */
-    static <T> List<T> selectNearest(
+    public static <T> List<T> selectNearest(
             long origin, List<T> nodes, ToLongFunction<T> locationGetter, Function<T, Color> colorGetter) {
         List<T> clockwise = new ArrayList<>(nodes);
         clockwise.sort((first, second) -> Long.compareUnsigned(

@@ -182,11 +182,10 @@ public final class Router {
     }
 
     private void routeThroughAnyPeer(Operation operation, Consumer<Answer> callback) {
-        List<Peer> ringPeers = peers.getPeers().stream().filter(Peer::isOnRing).toList();
-        if (ringPeers.isEmpty()) {
-            host.scheduler().schedule(0, () -> refuse(callback));
+        if (peers.drawRingPeer() instanceof Peer peer) {
+            routeThrough(peer, operation, callback);
         } else {
-            routeThrough(ringPeers.get(host.random().nextInt(ringPeers.size())), operation, callback);
+            host.scheduler().schedule(0, () -> refuse(callback));
         }
     }
 

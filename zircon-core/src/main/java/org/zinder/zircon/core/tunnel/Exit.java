@@ -11,7 +11,7 @@ import org.zinder.zircon.core.routing.Router;
 
 /** This node as the exit of one tunnel. It sees keys and chunks, and of the reader only her color. */
 final class Exit implements Segment.Receiver {
-    /** Twice the largest window of a reader. Further requests get retry-later. */
+    /** Above a reader's largest fetch and insert windows together. Further requests get retry-later. */
     private static final int MAX_OPEN_REQUESTS = 256;
 
     private final Router router;

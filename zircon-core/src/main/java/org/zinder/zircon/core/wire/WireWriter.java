@@ -16,6 +16,7 @@ import org.zinder.zircon.core.model.StampedChunk;
 /** Writes big-endian fields. Without a buffer it only counts bytes, and never reads the bytes of a chunk. */
 final class WireWriter {
     private static final int IPV4_ADDRESS_BYTES = 4;
+    private static final int IPV6_ADDRESS_BYTES = 16;
 
     private final @Nullable ByteBuffer buffer;
     private int sizeBytes;
@@ -93,7 +94,7 @@ final class WireWriter {
     }
 
     WireWriter writeAddress(InetSocketAddress address) {
-        int lengthBytes = address.getAddress() instanceof Inet4Address ? IPV4_ADDRESS_BYTES : 16;
+        int lengthBytes = address.getAddress() instanceof Inet4Address ? IPV4_ADDRESS_BYTES : IPV6_ADDRESS_BYTES;
         writeByte(lengthBytes);
         if (buffer != null) {
             buffer.put(address.getAddress().getAddress());

@@ -3,7 +3,6 @@ package org.zinder.zircon.core.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,7 @@ import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
-import org.zinder.zircon.core.ring.RingView;
+import org.zinder.zircon.core.ring.RingSlots;
 
 class NeighborViewTest {
     private static final int REPLICA_COUNT = 12;
@@ -67,20 +66,10 @@ class NeighborViewTest {
     }
 
     private static NeighborView createView(Member self, List<Member> members, Map<NodeId, Long> radii) {
-        List<Member> clockwise = members.stream()
-                .filter(member -> !member.equals(self))
-                .sorted(Comparator.comparingLong(member -> member.getLocation() - self.getLocation() + Long.MIN_VALUE))
+        List<Member> others = members.stream().filter(member -> !member.equals(self)).toList();
+        List<Neighbor> neighbors = RingSlots.selectNearest(self.getLocation(), others, Member::getLocation, Member::color).stream()
+                .<Neighbor>map(FakeNeighbor::new)
                 .toList();
-        List<Neighbor> neighbors = new ArrayList<>();
-        for (Member member : clockwise) {
-            List<Member> sameColor = clockwise.stream()
-                    .filter(other -> other.color() == member.color())
-                    .toList();
-            int rank = sameColor.indexOf(member);
-            if (Math.min(rank, sameColor.size() - 1 - rank) < RingView.NEIGHBORS_PER_COLOR_AND_SIDE) {
-                neighbors.add(new FakeNeighbor(member));
-            }
-        }
         return new NeighborView(self, neighbors, radii, REPLICA_COUNT, members.size());
     }
 

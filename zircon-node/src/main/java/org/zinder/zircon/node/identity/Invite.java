@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.model.Member;
 
 /** Everything that one member needs to join a network. The format is in docs/formats/invite.md. */
@@ -64,14 +63,6 @@ public final class Invite {
     /** The same identity with other seeds. Seeds are not signed, since every link authenticates its peer. */
     public Invite withSeeds(List<InetSocketAddress> seeds) {
         return new Invite(new NetworkParameters(seeds, getReplicaCount()), credentials);
-    }
-
-    /** Resolves the seeds' host names, which may block. A seed whose lookup fails stays unresolved. */
-    public NodeSettings toNodeSettings() {
-        List<InetSocketAddress> seeds = getSeeds().stream()
-                .map(seed -> new InetSocketAddress(seed.getHostString(), seed.getPort()))
-                .toList();
-        return new NodeSettings(getMember(), seeds, getReplicaCount());
     }
 
     private static Invite readPayload(ByteBuffer buffer) {

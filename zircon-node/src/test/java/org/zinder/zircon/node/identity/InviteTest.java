@@ -28,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Sha256;
@@ -64,7 +63,11 @@ class InviteTest {
 
         Invite invite = Invite.read(directory.resolve("invite"));
 
-        assertThat(invite.toNodeSettings()).isEqualTo(new NodeSettings(minted.getMember(), seeds, 8));
+        assertThat(invite.getMember()).isEqualTo(minted.getMember());
+        assertThat(invite.getReplicaCount()).isEqualTo(8);
+        assertThat(invite.getSeeds())
+                .map(seed -> new InetSocketAddress(seed.getHostString(), seed.getPort()))
+                .isEqualTo(seeds);
         assertThat(invite.getCredentials().getAdmissionSecret())
                 .isEqualTo(minted.getCredentials().getAdmissionSecret());
         assertThat(invite.getCredentials().getStampSigningKey().isPresent()).isEqualTo(role == Role.PUBLISHER);

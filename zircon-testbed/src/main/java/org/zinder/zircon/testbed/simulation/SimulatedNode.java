@@ -70,11 +70,6 @@ public final class SimulatedNode {
         return index;
     }
 
-    /** The index of the engine shard. Callbacks of nodes with equal shard indices never run concurrently. */
-    public int getShardIndex() {
-        return shard.events.getIndex();
-    }
-
     public Member getMember() {
         return member;
     }

@@ -159,6 +159,7 @@ final class DiskHistory {
         });
     }
 
+    /** Scans outward in the sorted ring. {@code RingSlots} gives the same nodes, but sorts all nodes for each view. */
     private NeighborView createView(List<Past> online, int selfIndex) {
         Map<Integer, Neighbor> neighborsByOffset = new TreeMap<>();
         int lastOffset = online.size() - 1;
