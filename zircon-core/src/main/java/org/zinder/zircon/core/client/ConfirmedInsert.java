@@ -16,7 +16,7 @@ final class ConfirmedInsert implements Cancellable {
     private static final int MAX_ROUNDS = 4;
 
     /** After this many counts below k the insert is repeated, through a color that has not been tried. */
-    private static final int MAX_LOW_COUNTS = 3;
+    private static final int MAX_LOW_ANSWERS = 3;
 
     private final Session session;
     private final StampedChunk stampedChunk;
@@ -24,7 +24,7 @@ final class ConfirmedInsert implements Cancellable {
     private final Consumer<Boolean> callback;
     private @Nullable Task task;
     private int roundCount;
-    private int lowCountCount;
+    private int lowAnswerCount;
 
     ConfirmedInsert(Session session, StampedChunk stampedChunk, int replicaCount, Consumer<Boolean> callback) {
         this.session = session;
@@ -35,7 +35,7 @@ final class ConfirmedInsert implements Cancellable {
 
     void startRound(ColorSet colors) {
         roundCount++;
-        lowCountCount = 0;
+        lowAnswerCount = 0;
         Operation.Insert insert = new Operation.Insert(stampedChunk);
         task = session.startTask(
                 new Task.Plan(insert, Task.Path.EXIT_COLOR_ONLY, colors, Long.MAX_VALUE, this::isSaved),
@@ -72,6 +72,6 @@ final class ConfirmedInsert implements Cancellable {
     }
 
     private boolean isFinalCount(Answer answer) {
-        return isSaved(answer) || (answer instanceof Answer.ReplicaCount && ++lowCountCount >= MAX_LOW_COUNTS);
+        return isSaved(answer) || (answer instanceof Answer.ReplicaCount && ++lowAnswerCount >= MAX_LOW_ANSWERS);
     }
 }

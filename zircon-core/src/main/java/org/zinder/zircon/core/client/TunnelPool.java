@@ -65,7 +65,7 @@ final class TunnelPool implements Tunnel.Listener {
         this.counters = counters;
         this.capacityListener = capacityListener;
         this.downlink = new Downlink(host.scheduler(), active);
-        this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintain);
+        this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintainTunnels);
         this.pacer = new BuildPacer(host, maintenanceAlarm);
     }
 
@@ -107,7 +107,7 @@ final class TunnelPool implements Tunnel.Listener {
     }
 
     void releaseTunnels(Session session) {
-        active.stream().filter(tunnel -> tunnel.owner == session).forEach(this::expire);
+        active.stream().filter(tunnel -> tunnel.owner == session).forEach(this::expireTunnel);
     }
 
     @Override
@@ -133,7 +133,7 @@ final class TunnelPool implements Tunnel.Listener {
         capacityListener.run();
     }
 
-    private void maintain() {
+    private void maintainTunnels() {
         retireExpiredTunnels();
         draining.stream().filter(Tunnel::isIdle).toList().forEach(Tunnel::close);
         if (!draining.isEmpty()) {
@@ -227,7 +227,7 @@ final class TunnelPool implements Tunnel.Listener {
         for (Peer guard : tunnels.listLinkedGuards()) {
             List<Tunnel> free = listFreeTunnels(guard);
             if (free.size() > MAX_FREE_TUNNELS_PER_GUARD && countUsable() - expired.size() > TARGET_COUNT) {
-                expire(free.getFirst());
+                expireTunnel(free.getFirst());
             }
         }
     }
@@ -260,11 +260,11 @@ final class TunnelPool implements Tunnel.Listener {
     private void scheduleExpiry(Tunnel tunnel, Duration meanLifetime) {
         host.scheduler().schedule(Alarm.addJitter(meanLifetime, host.random()), () -> {
             failedGuards.clear();
-            expire(tunnel);
+            expireTunnel(tunnel);
         });
     }
 
-    private void expire(Tunnel tunnel) {
+    private void expireTunnel(Tunnel tunnel) {
         if (active.contains(tunnel) && !expired.contains(tunnel)) {
             expired.add(tunnel);
             maintainSoon();

@@ -53,7 +53,7 @@ public final class Dialer {
         this.budget = new TokenBucket(host.scheduler(), DIAL_BURST, DIALS_PER_SECOND);
     }
 
-    public boolean hasSpareBudget() {
+    public boolean hasOptionalBudget() {
         return budget.getTokens() > RESERVED_DIALS;
     }
 

@@ -172,15 +172,15 @@ public final class PeerTable {
             completeDial(peer, null);
             return;
         }
-        Peer survivor = first && member.role() != Role.READER ? resolveDuplicate(peer, status) : peer;
-        if (survivor == peer) {
+        Peer retained = first && member.role() != Role.READER ? resolveDuplicate(peer, status) : peer;
+        if (retained == peer) {
             updateUse(peer);
             listener.onPeerChanged(peer);
         }
         if (first) {
-            completeDial(peer, survivor.isClosed() ? null : survivor);
+            completeDial(peer, retained.isClosed() ? null : retained);
         }
-        if (survivor != peer) {
+        if (retained != peer) {
             peer.close();
         }
     }

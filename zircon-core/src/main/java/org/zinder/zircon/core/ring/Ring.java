@@ -26,7 +26,7 @@ public final class Ring implements RingView {
     private final RoutingLinks routingLinks;
     private final Bootstrap bootstrap;
     private final ReachabilityCheck reachabilityCheck;
-    private final Introductions introductions;
+    private final NatTraversalHandler natTraversal;
 
     /** {@code changeListener} runs after a change of anything that {@link RingView} shows. */
     public Ring(
@@ -46,7 +46,7 @@ public final class Ring implements RingView {
                 new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, networkSize::isIntact);
         this.reachabilityCheck = new ReachabilityCheck(
                 host, peers, dialer, router, this::onReachabilityChanged, ringLinks::checkOwnContact);
-        this.introductions = new Introductions(host, peers, dialer);
+        this.natTraversal = new NatTraversalHandler(host, peers, dialer);
     }
 
     public void start(List<Contact> knownPeers) {
@@ -66,7 +66,7 @@ public final class Ring implements RingView {
     }
 
     public void execute(Operation.OnNode operation, Consumer<Answer> callback) {
-        introductions.execute(operation, callback);
+        natTraversal.execute(operation, callback);
     }
 
     /** Nodes to join through after a restart. They are chosen for routing, never for a request. */

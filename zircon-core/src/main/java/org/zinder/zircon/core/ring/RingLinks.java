@@ -172,7 +172,7 @@ final class RingLinks {
     void checkOwnContact(Contact contact) {
         if (!contact.address().equals(peers.findPublicAddress())
                 && !peers.hasInviteConflict()
-                && dialer.hasSpareBudget()) {
+                && dialer.hasOptionalBudget()) {
             dialer.connect(contact, _ -> {});
         }
     }

@@ -93,8 +93,8 @@ final class RoutingLinks {
     }
 
     /** Nearby nodes are exempt: they may have this node as a ring neighbor before it sees them as one. */
-    private boolean exceedsInboundLimits(Peer newcomer) {
-        int octave = getOctave(newcomer.getMember().getLocation());
+    private boolean exceedsInboundLimits(Peer inbound) {
+        int octave = getOctave(inbound.getMember().getLocation());
         if (Math.scalb(0.5, -octave) * networkSize.getAsInt() < 4 * RING_REACH_NODES) {
             return false;
         }
@@ -132,7 +132,7 @@ final class RoutingLinks {
         if (band < 0) {
             return;
         }
-        if (!dialer.hasSpareBudget() || ringLinks.getNeighbors().isEmpty()) {
+        if (!dialer.hasOptionalBudget() || ringLinks.getNeighbors().isEmpty()) {
             fillAlarm.runWithin(REFILL_DELAY);
             return;
         }

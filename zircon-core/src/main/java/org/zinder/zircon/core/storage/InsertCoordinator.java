@@ -22,7 +22,7 @@ final class InsertCoordinator {
     private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
     private static final long DEADLINE_NANOS = Duration.ofSeconds(15).toNanos();
     /** Once most nodes have confirmed, the rest get as long again as that took, and at least this long. */
-    private static final long MIN_STRAGGLER_NANOS = Duration.ofMillis(600).toNanos();
+    private static final long MIN_LAG_TIMEOUT_NANOS = Duration.ofMillis(600).toNanos();
 
     private final Scheduler scheduler;
     private final NeighborClient client;
@@ -81,7 +81,7 @@ final class InsertCoordinator {
         } else if (2 * Long.bitCount(confirmed) > view.getReplicaCount()) {
             // Measuring against the other nodes keeps a queue on this node's uplink from causing extra copies.
             long elapsedNanos = scheduler.getNanoTime() - startedAtNanos;
-            alarm.runWithin(Math.min(Math.max(MIN_STRAGGLER_NANOS, elapsedNanos), DEADLINE_NANOS - elapsedNanos));
+            alarm.runWithin(Math.min(Math.max(MIN_LAG_TIMEOUT_NANOS, elapsedNanos), DEADLINE_NANOS - elapsedNanos));
         }
     }
 

@@ -60,7 +60,7 @@ final class SpareLinks {
         this.dialer = dialer;
         this.directory = directory;
         this.throttle = new OverloadThrottle(host);
-        this.alarm = new Alarm(host.scheduler(), this::replenish);
+        this.alarm = new Alarm(host.scheduler(), this::replenishSpares);
         this.backoff = new Backoff(Duration.ofMillis(100), Duration.ofMinutes(1), host.random());
     }
 
@@ -68,7 +68,7 @@ final class SpareLinks {
     void takeSpare(ColorSet colors, Consumer<@Nullable Peer> callback) {
         Waiter waiter = new Waiter(colors, callback);
         retrySoon();
-        if (serve(waiter)) {
+        if (tryServeWaiter(waiter)) {
             return;
         }
         if (waiters.size() >= MAX_WAITER_COUNT) {
@@ -102,7 +102,7 @@ final class SpareLinks {
         retrySoon();
     }
 
-    private boolean serve(Waiter waiter) {
+    private boolean tryServeWaiter(Waiter waiter) {
         List<Peer> eligible = spares.stream()
                 .filter(peer -> waiter.colors().contains(peer.getMember().color()) && !peer.isSuspected())
                 .toList();
@@ -116,7 +116,7 @@ final class SpareLinks {
         return true;
     }
 
-    private void replenish() {
+    private void replenishSpares() {
         if (sampling || !peers.isOnRing() || listMissingColors().isEmpty()) {
             return;
         }
@@ -165,7 +165,7 @@ final class SpareLinks {
 
     private void serveWaiters() {
         for (Waiter waiter : List.copyOf(waiters)) {
-            if (serve(waiter)) {
+            if (tryServeWaiter(waiter)) {
                 waiters.remove(waiter);
                 retrySoon();
             }

@@ -10,7 +10,7 @@ import java.util.HexFormat;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.model.Sha256;
 
-/** File system helpers of the client. */
+/** File system operations of the client. */
 public final class LocalFiles {
     private static final int HASH_NAME_BYTES = 12;
 

@@ -21,7 +21,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
 
-/** Helpers of the transfer tests. */
+/** Operations that the transfer tests share. */
 public final class Transfers {
     private Transfers() {}
 

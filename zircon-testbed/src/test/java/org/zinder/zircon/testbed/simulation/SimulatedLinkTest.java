@@ -115,32 +115,32 @@ class SimulatedLinkTest {
 
     @Test
     void idleLinkToCrashedNodeClosesAfterKeepaliveAndSilence() {
-        Endpoint survivor = createEndpoint(0, NatKind.NONE);
-        Endpoint victim = createEndpoint(0, NatKind.NONE);
-        survivor.connect(victim);
+        Endpoint observer = createEndpoint(0, NatKind.NONE);
+        Endpoint crashing = createEndpoint(0, NatKind.NONE);
+        observer.connect(crashing);
         network.runFor(Duration.ofSeconds(1));
 
-        victim.node.crash();
+        crashing.node.crash();
 
-        assertThat(network.runUntil(() -> survivor.closed, Duration.ofSeconds(14)))
+        assertThat(network.runUntil(() -> observer.closed, Duration.ofSeconds(14)))
                 .isFalse();
-        assertThat(network.runUntil(() -> survivor.closed, Duration.ofSeconds(2)))
+        assertThat(network.runUntil(() -> observer.closed, Duration.ofSeconds(2)))
                 .isTrue();
     }
 
     @Test
     void unansweredMessageClosesTheLinkAfterTheSilenceTimeout() {
-        Endpoint survivor = createEndpoint(0, NatKind.NONE);
-        Endpoint victim = createEndpoint(0, NatKind.NONE);
-        survivor.connect(victim);
+        Endpoint observer = createEndpoint(0, NatKind.NONE);
+        Endpoint crashing = createEndpoint(0, NatKind.NONE);
+        observer.connect(crashing);
         network.runFor(Duration.ofSeconds(1));
 
-        victim.node.crash();
-        survivor.link.send(CHUNK_MESSAGE, TrafficClass.FETCH);
+        crashing.node.crash();
+        observer.link.send(CHUNK_MESSAGE, TrafficClass.FETCH);
 
-        assertThat(network.runUntil(() -> survivor.closed, Link.SILENCE_TIMEOUT.minus(ROUND_TRIP)))
+        assertThat(network.runUntil(() -> observer.closed, Link.SILENCE_TIMEOUT.minus(ROUND_TRIP)))
                 .isFalse();
-        assertThat(network.runUntil(() -> survivor.closed, ROUND_TRIP.multipliedBy(2)))
+        assertThat(network.runUntil(() -> observer.closed, ROUND_TRIP.multipliedBy(2)))
                 .isTrue();
     }
 

@@ -11,7 +11,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.support.TokenBucket;
 
 /** Does what other nodes ask of this one in order to link through NAT: punching a hole, and testing an address. */
-final class Introductions {
+final class NatTraversalHandler {
     /** Both send datagrams to an address that a member chose, so their rate is limited. */
     private static final int BURST = 100;
 
@@ -21,7 +21,7 @@ final class Introductions {
     private final Dialer dialer;
     private final TokenBucket budget;
 
-    Introductions(Host host, PeerTable peers, Dialer dialer) {
+    NatTraversalHandler(Host host, PeerTable peers, Dialer dialer) {
 
         this.peers = peers;
         this.dialer = dialer;
@@ -44,7 +44,7 @@ final class Introductions {
 
     /** The answer does not depend on whether {@code subject} is linked, or any member could list this node's guards. */
     private void dialBack(Contact subject, Consumer<Answer> callback) {
-        if (!dialer.hasSpareBudget()) {
+        if (!dialer.hasOptionalBudget()) {
             callback.accept(FetchResult.RETRY_LATER);
         } else {
             dialer.dial(subject.address(), peer -> callback.accept(new Answer.Outcome(peer != null)));

@@ -14,9 +14,9 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 
-class IntroductionsTest {
+class NatTraversalHandlerTest {
     private final LinkFixture fixture = new LinkFixture();
-    private final Introductions introductions = new Introductions(fixture.host, fixture.peers, fixture.dialer);
+    private final NatTraversalHandler natTraversal = new NatTraversalHandler(fixture.host, fixture.peers, fixture.dialer);
     private final Contact linked = fixture.addRemoteNode(Color.RED);
     private final Peer peer = fixture.connect(linked);
 
@@ -43,7 +43,7 @@ class IntroductionsTest {
     private TimedAnswer requestDialBack(NodeId id, InetSocketAddress address) {
         List<TimedAnswer> answers = new ArrayList<>();
         long startNanos = fixture.scheduler.getNanoTime();
-        introductions.execute(
+        natTraversal.execute(
                 new Operation.DialBack(fixture.peers.getSelf().id(), new Contact(id, Color.RED, address, 0, false)),
                 answer -> answers.add(new TimedAnswer(answer, fixture.scheduler.getNanoTime() - startNanos)));
         fixture.scheduler.runFor(LinkFixture.ROUND_TRIP.multipliedBy(4));
