@@ -2,7 +2,7 @@
 
 ## Problem
 
-Tests by the author of a mechanism share its assumptions. The history checker was written from the brief, the interface,
+Tests by the author of a mechanism share its assumptions. The history checker was written from the requirements,
 the manual and the commands' help, without reading the core, the node, the simulator or the benchmark. Its rules are in
 `docs/history-checker.md`. They were fixed before the first run and have not changed.
 
@@ -10,22 +10,22 @@ the manual and the commands' help, without reading the core, the node, the simul
 
 | Promise | Source | Check |
 |---|---|---|
-| A fetch never returns wrong data, for chunks, files and ranges | brief, `http-api.md` | `verified-bytes` |
+| A fetch never returns wrong data, for chunks, files and ranges | requirements, `http-api.md` | `verified-bytes` |
 | A 201 has the body's SHA-256, or a link | `http-api.md` | `verified-bytes` |
 | A failure in mid-body aborts the connection | `http-api.md` | `verified-bytes`: a complete body must have all bytes |
 | No fault makes a saved item not-found | `architecture.md` | `no-false-not-found`, on both sides of a partition |
-| An acknowledgement follows k = 12 copies; caches do not count | brief | `ack-after-k` |
-| Saved items survive the loss of a fifth, and churn | brief, `architecture.md` | `durable` |
+| An acknowledgement follows k = 12 copies; caches do not count | requirements | `ack-after-k` |
+| Saved items survive the loss of a fifth, and churn | requirements, `architecture.md` | `durable` |
 | A crash loses no confirmed chunk | `volunteering.md` | `durable` after `restart-all` |
-| The answer is the bytes, not-found, or retry-later with `Retry-After` | brief, `http-api.md` | `defined-answer` |
+| The answer is the bytes, not-found, or retry-later with `Retry-After` | requirements, `http-api.md` | `defined-answer` |
 | A chunk fetch ends "always within 5 s" | `http-api.md` | `answer-within-5-s` |
-| 99% of fetches finish within 5 s while a fifth is crashed or cut off | brief | `available`, in every minute |
-| A node with an old or empty disk gives no wrong answer | engineering rules | all of the above, with requests at starting nodes |
+| 99% of fetches finish within 5 s while a fifth is crashed or cut off | requirements | `available`, in every minute |
+| A node with an old or empty disk gives no wrong answer | requirements | all of the above, with requests at starting nodes |
 | Logs, metrics, status and `state.json` hold no key, link or file name | `architecture.md`, `data-directory.md` | `no-traces` |
 | `cluster add` and `restart` return when the nodes can fetch | `testbed.md` | `available` applies from that moment |
 | The k copies are fsynced, and survive a power loss | `architecture.md` | **Not checked**: SIGKILL keeps the page cache |
-| The k copies are in the key's neighborhood | brief | Only indirectly: other nodes find them |
-| No node holds both the requester's address and the serving node | brief | **Not checked**: needs a node's memory |
+| The k copies are in the key's neighborhood | requirements | Only indirectly: other nodes find them |
+| No node holds both the requester's address and the serving node | requirements | **Not checked**: needs a node's memory |
 | Logs name no per-request peer; no field reveals the reader; cache timing | `architecture.md` | **Not checked** |
 | Directories, resumed uploads, tickets, limits, the browser page | `http-api.md`, `reading.md` | **Not checked** under faults |
 

@@ -7,7 +7,7 @@ nodes of its own color, so the copies must also be spread over the colors. Each 
 
 ## The replica count
 
-These are model figures from the design: instant repair and unbounded disks, so the traffic is a floor. "Eager" keeps a
+These figures come from a model with instant repair and unbounded disks, so the traffic is a floor. "Eager" keeps a
 copy on every member of the replica set. "Lazy" copies only when fewer than k of the 2k closest nodes hold the key. "Risk"
 is the expected number of key ranges lost if a fifth of 40,000 nodes fails at once.
 
