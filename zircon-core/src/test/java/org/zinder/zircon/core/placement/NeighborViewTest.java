@@ -66,10 +66,12 @@ class NeighborViewTest {
     }
 
     private static NeighborView createView(Member self, List<Member> members, Map<NodeId, Long> radii) {
-        List<Member> others = members.stream().filter(member -> !member.equals(self)).toList();
-        List<Neighbor> neighbors = RingSlots.selectNearest(self.getLocation(), others, Member::getLocation, Member::color).stream()
-                .<Neighbor>map(FakeNeighbor::new)
-                .toList();
+        List<Member> others =
+                members.stream().filter(member -> !member.equals(self)).toList();
+        List<Neighbor> neighbors =
+                RingSlots.selectNearest(self.getLocation(), others, Member::getLocation, Member::color).stream()
+                        .<Neighbor>map(FakeNeighbor::new)
+                        .toList();
         return new NeighborView(self, neighbors, radii, REPLICA_COUNT, members.size());
     }
 

@@ -16,7 +16,8 @@ import org.zinder.zircon.core.model.NodeId;
 
 class NatTraversalHandlerTest {
     private final LinkFixture fixture = new LinkFixture();
-    private final NatTraversalHandler natTraversal = new NatTraversalHandler(fixture.host, fixture.peers, fixture.dialer);
+    private final NatTraversalHandler natTraversal =
+            new NatTraversalHandler(fixture.host, fixture.peers, fixture.dialer);
     private final Contact linked = fixture.addRemoteNode(Color.RED);
     private final Peer peer = fixture.connect(linked);
 
