@@ -1,0 +1,102 @@
+# Running 40,000 real nodes
+
+The question was whether the simulator's predictions hold on real sockets. [The results](../docs/full-scale.md) are in
+the manual; this is what broke. Every figure is from one run on AMD EPYC virtual machines, whose traffic passes through
+tunnels on their own cores, with the `reference` profile. About 530 core-hours were spent, nearly all on the largest run.
+
+## 4,056 nodes on 13 machines of 4 cores: joins saturate
+
+I expected 2 CPU-seconds a join, as on one machine. Between machines it was 3.2: about 160 dials of roughly 100 datagrams
+each, with a quarter of the time in the machines' tunnels. A growing network also replaces its tunnels and spares again
+and again, at 34 tunnel builds for each join. At one join a second on each host, all hosts were saturated after 80 s.
+Handshakes then timed out and were repeated, and nodes wrongly concluded that they were unreachable.
+
+| Option | Result |
+|---|---|
+| Backoff after failures only | 63 to 76% ready 2 minutes after the last join, and 95% after 5. A sixth of all dials failed. |
+| Dial a band's three candidates in sequence | Not built: by estimate it saves a fifth of the dials, and costs proximity. |
+| **Slow optional links and tunnels while the event loop lags by 50 ms** | On three sampled hosts, 99% ready within 1 minute of the last join, and few dials failed. Idle after 3 minutes. |
+
+The second build also had six guards instead of four, so it had more to do. Idle, a host used 35 to 47% of its CPU. No
+fetch load ran at this size: the preload ended after the agreed start time, and the machines were needed elsewhere.
+With 78 nodes a core leaving so little room, I halved the density for the full run.
+
+## 1,002 nodes on 3 machines of 8 cores: the preload saturates
+
+Joins at one a second took 60% of the CPU. The preload then sent 256 chunks and 9 documents at once from each host. A
+quarter of the nodes lost their tunnels, and after 2 minutes under a third of the data was stored. With the new
+`--bulk-rate 700kB/s`, the hosts stayed at 50 to 63% and every node stayed ready.
+
+At 100 fetches a second for 2 minutes, none of 9,359 chunk fetches failed. Cold chunks had a p50 of 563 ms and a p99 of
+955 ms. A fetch cost 22 ms of CPU above idle, and a node 17.7 MiB. These nodes ran a build without UDP segmentation offload.
+
+## 40,000 nodes on 125 machines of 8 cores
+
+Minutes count from the first node's start.
+
+| Minute | Event |
+|---|---|
+| 0 to 8 | 100 joins a second. The median host used 50 to 70% of its CPU and almost no dial failed. The size estimate was 38,500. |
+| 8.7 | The preload began at 750 kB/s on each host, beside four video uploads: 70% CPU, all nodes ready. |
+| 10.4 | **Collapse.** Within a minute almost no node was ready. |
+| 14 | A third of the nodes became ready, the waiting inserts resumed, and the network collapsed again. |
+| 15.4 | All preloads gave up. The hosts stayed saturated without any client request. |
+| 17.3 | The fix below was loaded into the running JVMs by class redefinition. 99% were ready 60 s later. |
+| 19.4 | A second, smaller preload at 350 kB/s. The 1,130 documents that the first had stored were kept. |
+| 20.7 | The measured load began. |
+| 23.5 | 25 machines lost power. **Second collapse**, until the load ended at 25.2. |
+| 26 to 27.5 | All 55,148 acknowledged items were read back, those of the lost machines included. |
+
+The first collapse used the time that was planned for a partition, so none was run, and the load lasted 4.5 minutes and
+not 12.
+
+### Rerouted lookups multiply
+
+The trigger is not established. A short status command ran on all hosts in the same seconds, and the slowest hosts were
+already at 89%. What sustained the collapse is visible in the counters of one host, for each second:
+
+| State | Routed requests | Reroutes | Client attempts | Links a node |
+|---|---|---|---|---|
+| Preload | 290 | 3 | 53 | 179 |
+| Collapsed | 12,000 | 2,700 | 0 | 80 |
+| 20 s after the fix | 3,100 | 750 | 0 | 120 |
+| 60 s after | 450 | 12 | 0 | 151 |
+
+A forwarded request earns a fifth of a reroute, and the first attempt stays open. I had read that budget as a limit of
+20% extra load, but it applies at every hop: when all acknowledgements are late, a request has 1.2 successors a hop.
+Lost routing links lengthen the paths, and every node without guards or spares keeps starting lookups. The reroutes sat
+exactly at the budget. Smaller networks have paths too short to show this.
+
+An overloaded hop now refuses half of the requests that carry no chunk, which leaves under one successor a hop. The
+evidence is one recovery, and the network had once begun to recover without it. A limit on the lookups that a node
+starts would also help, but it would not bound the growth along a path, and was not tried.
+
+### Fetches multiply too, and that is not fixed
+
+Under load, the loss of a fifth broke most tunnels: 8.4 a node fell to 1.7 in 10 s and to 0.3 in 30 s. Lookups stayed
+bounded this time, at about 2,000 routed requests a second on each host. But for 95 client attempts a second, a host
+answered 560 fetches from stores, caches and merged requests. Rerouted copies of a fetch each bring back 32 KiB.
+Repair added 2 to 4 MB/s on each host, and rebuilding added 100 to 290 dials a second. With 40 nodes a core, 11% of
+the fetches in that minute finished within 5 s. All failures were retry-later or errors, never a wrong answer.
+
+Next to try, each alone: no reroute after a late acknowledgement while the node itself lags; a node-wide budget for the
+client's hedges; repair that pauses under overload; and the same fault at 10 nodes a core.
+
+## The simulator against the real runs
+
+Real cold-chunk latencies were 30 to 50% above the simulated ones, so the aim of 20% is missed. Documents were closer at
+40,000 nodes: a p50 of 2,630 ms against 2,087, and a p99 of 3,412 against 2,740. Two causes are visible:
+
+- A TCP connection between two loaded machines took 8.7 ms on average, on top of the profile. Over about 7 links that is
+  a third of the gap at the median. Waiting for an event loop that 40 nodes share was not measured.
+- Real paths were longer. Routed requests, less the idle rate, over store and cache hits give 2.1 hops at 1,002 nodes
+  (simulated 1.9) and 3.8 at 40,000 (3.2), both shortened by caches. The cold read-back after the loss gives 5.4. Nodes
+  were still refilling their routing links after each collapse, with 158 to 170 links against 179.
+
+The simulator was not corrected. A constant delay fitted to these machines would describe the testbed and not a
+volunteer's computer, and the hop count needs a run whose links have settled.
+
+## Power loss
+
+Forty processes on four machines took 20 inserts a second, and after 70 s all lost power with inserts in flight. They
+were ready 35 s after the restart, and all 1,420 acknowledged chunks were read back. Nothing broke.
