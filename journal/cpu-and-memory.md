@@ -1,0 +1,93 @@
+# CPU per fetch and memory under transfers
+
+The goals are 4 ms of CPU per fetched chunk, summed over all nodes, and 160 MiB resident. The first measurements gave
+18 ms and 174 MiB.
+
+## Method
+
+40 nodes in one process, without path caches, on an otherwise idle 8-core AMD EPYC VM:
+
+    bin/zircon cluster up --dir c --nodes 40 --nodes-per-process 40 --profile loopback --path-cache 0 --join-rate 4
+    load="--dir c --cold-rate 10 --zipf-rate 0 --insert-rate 0"
+    bin/zircon bench preload $load --duration 10s --document-rate 0.2
+    bin/zircon bench run $load --warm-up 25s --duration 25s --document-rate 0.8
+
+A run fetches 4,530 chunks. It includes some JIT compilation, and async-profiler sampled during 15 s of it. Each figure
+is one run, and equal runs differ by up to 25%, so small differences mean nothing.
+
+## Roofline
+
+These are estimates. A chunk crosses about 5 links in a small network and 8 at 40,000 nodes. One link needs AES-GCM at
+both ends (16 us at 4 GB/s), about 8 copies (26 us at 10 GB/s), at most one SHA-256 (16 us) and two system calls (20 us).
+That is 0.08 ms, or 0.4 to 0.65 ms per fetch. The bytes are therefore a small part. The rest is the cost of each of the
+24 datagrams in quiche and Netty, and the cost of waking a thread whose caches are cold. On a 20 Mbit/s link a chunk
+arrives over 14 ms and wakes the receiver up to 24 times, which no offload removes.
+
+| Share of the samples on `reference`, on a busy 32-core VM | Before | After the first three changes |
+|---|---|---|
+| All samples in 15 s | 24,859 | 17,372 |
+| System calls | 32% | 19% |
+| of which sleeping in `epoll`; sending | 14%; 13% | 6%; 7% |
+| quiche | 19% | 24% |
+| Stack traces of Netty's leak detection | 2% | 0 |
+| Protocol logic and tunnel cryptography | 3% | 4% |
+| Parity | 1.3% | 1.5% |
+
+## Attempts
+
+| ms per fetch | `loopback` | `reference` |
+|---|---|---|
+| Before | 6.7 | 19.6 |
+| Leak detection disabled, alone | 5.2 | 18.3 |
+| **Also GSO, GRO, reused read buffers, and spacing at the impairment's receiver** | 4.7, 3.7 | 17.7, 17.6 |
+| The same with `Unsafe` and the pooled allocator (rejected) | 5.1 | 17.7 |
+| Before, and the bold row, on the busy 32-core VM | | 21.1, 12.5 |
+
+- The offloads and the reused buffers were measured only together. GRO needs 64 KiB per read, which must not be
+  allocated for each acknowledgement.
+- The impairment released datagrams each millisecond, which left GSO nothing to combine. Its sender now releases a run at
+  once and its receiver restores the spacing. This changes the instrument, so only the `loopback` column isolates the
+  product.
+- We expected the offloads to halve the cost on `reference`. They gained 4% on the idle VM, where wakeups dominate, and
+  much more on the busy one. A chunk that crosses one idle link alone costs 5 ms there, and 1.3 ms inside a document.
+- A coarser delivery timer in the impairment would have lowered the `reference` figure. It was not built, because a real
+  slow link wakes the receiver at least as often.
+
+Acknowledgements and pacing were measured with `TransportBenchmark 20 100 0.01 1 20`, two variants at a time. CPU is in us
+per chunk and hop, for both ends and the impairment.
+
+| Acknowledgement interval, slice | `document` CPU | p50, ms | `chunk` CPU | p50, p99, ms |
+|---|---|---|---|---|
+| 4 ms, 4 ms (6 runs) | 1,269 to 1,394 | 1,228 to 1,286 | 4,731 to 5,645 | 66, 73 to 198 |
+| **15 ms, 4 ms** | 1,115, 1,163, 1,312 | 1,228 to 1,262 | 4,066, 4,655, 4,715 | 66, 169 to 170 |
+| 15 ms, 8 ms (rejected: no clear gain, and small messages wait twice as long) | 1,105, 1,161, 1,213 | 1,246 to 1,280 | 4,155, 4,417, 4,510 | 66, 169 to 198 |
+
+A dial costs 24 ms in `TransportBenchmark`. The profile of that whole process has 24% in the JIT compilers and only 4% in
+BoringSSL's handshake, so a cheaper key exchange would gain little, and nothing was changed.
+
+Not tried: reading streams once per batch and not per datagram (9% of the samples), and avoiding Netty's visit of every
+writable stream after each datagram (4%).
+
+## Memory
+
+One node with the production options joined 99 others on `reference`, then published and fetched a file.
+
+| Peak resident MiB | Idle | Publishing | Fetching |
+|---|---|---|---|
+| Before, 300 MB | 123 | 309 | 310 |
+| Before, 100 MB | 118 | 307 | 306 |
+| **`HeapTrimmer`, 60 MB** | 114 | 150 | 151, 156 |
+
+The suspects were the read-ahead and the insert window, and both were wrong: only 22 MiB were live. A chunk in flight
+outlives the 8 MiB young generation, and the serial collector of JDK 25 expanded the old generation up to `-Xmx` before
+it collected it. The earlier test had transferred too little to show that.
+
+A lower `-Xmx` would turn several concurrent transfers into an `OutOfMemoryError`. The node instead requests a full
+collection whenever the heap has grown by 12 MiB, and the heap then shrinks in one step to 110% of what is live. The cost
+is a pause every 2 to 4 s during a transfer, of 57 to 136 ms on a VM at a load average of 70. G1 was not tried.
+
+## Retries while publishing
+
+A quarter of the attempts had been retries on an overloaded machine. On an idle VM, publishing 300 MB made 52 retries in
+19,553 attempts, and at load averages of 60 to 90 it made 1.4% and 3.8%. The earlier share was not reproduced, and CPU
+starvation is the likely cause.
