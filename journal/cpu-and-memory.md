@@ -86,6 +86,9 @@ A lower `-Xmx` would turn several concurrent transfers into an `OutOfMemoryError
 collection whenever the heap has grown by 12 MiB, and the heap then shrinks in one step to 110% of what is live. The cost
 is a pause every 2 to 4 s during a transfer, of 57 to 136 ms on a VM at a load average of 70. G1 was not tried.
 
+After 18 minutes of relaying documents, 102 processes had peaks of 151 to 170 MiB, so the goal is still narrowly missed.
+About 120 MiB lie outside the heap, among them 20 MiB of compiled code and 29 MiB of class metadata.
+
 ## Retries while publishing
 
 A quarter of the attempts had been retries on an overloaded machine. On an idle VM, publishing 300 MB made 52 retries in
