@@ -1,0 +1,43 @@
+# Simulations at 40,000 nodes
+
+The figures are in [the performance page](../docs/performance.md#simulator). Each run had one 8-core VM to itself. The
+four-hour runs needed 46 to 70 minutes, so they started at bb781a3, before the privacy audit, the review and the real
+40,000-node run changed the protocol. They have not been repeated since.
+
+## One fetch counted as linked
+
+`simulate partition --duration 20m --seed 5` at 7f6f18f reported one linked fetch. The same run with a stack trace at that
+counter showed the message: a storage probe that `Storage.countReplicas` sent at 1,202.1 s, for a fetch that had started at
+1,174.8 s and had a deadline of 4.6 s. A count is no part of a fetch. It came around the healing of the partition, so it was
+probably the hand-back of a chunk that had just been read.
+
+The trace check attributes every probe of a key to any fetch of that key that the sender saw in the last 30 s, and a count
+polls all colors. The check was left as it is, so that run still fails. A replacement must tell the two kinds of probe
+apart without trusting the code under test, and needs an independent review.
+
+## Refusals long after a fault
+
+After the loss of a fifth, up to one chunk fetch in 10,000 kept failing. My first guess was keys that full disks had pushed
+out of their coordinator's view. Four runs of 1,500 nodes with a 20 TB archive had no such failure. Printing each failure of
+`fifth-at-once --seed 5` showed 32 from just 7 readers, and the two keys examined had healthy replica sets. Each simulated
+joiner knows 4 of 100 seeds, so about that many lose all four. That fits, but was not confirmed.
+
+## Repair under returning churn
+
+The mean is 51 to 52 kB/s in the first four hours. The 24-hour run at 10,000 nodes gave 50, 38, 37 and 38 kB/s in its four
+quarters, so most of the gap to the goal of 35 comes from the simulator's starting disks. The rest is real.
+
+At bb781a3 routine repair reached 25.8% of an uplink over 10 s, because the limit left out parity packets. It is 23.4% at
+7f6f18f.
+
+## Slow joins on mixed links
+
+With uniform guards, about 2,300 of 40,000 nodes were not ready three minutes after the last join, against 49 before. A
+minute later 99.7% were. The cause was not examined.
+
+## A 300 MB file on 100 processes
+
+A file of JDK and compiler binaries went in at one node and came out identical at others, with `zircon put` and `get` and
+with `curl` in both directions. On one saturated 8-core VM, at bb781a3, publishing took 416 and 245 s and fetching 46 to
+75 s. On a 32-core VM, at 3261cb7, a 302 MB video took 166 s to publish, 37 s with `zircon get` and 32 s with `curl`; those
+three nodes peaked at 157 to 166 MiB.
