@@ -101,3 +101,13 @@ restarted with it.
 **`answer-within-5-s` was still broken, 2 times instead of 119**: two 503 answers after 5.2 and 5.5 s, from starting
 nodes, at load 170. All other promises held, and all 157 chunks were read back. The remaining cause is not established.
 The next steps are a run on an idle machine, and a deadline with more than 0.2 s of margin.
+
+## Run 4: after the last fixes
+
+At c27b90a, 100 processes on `reference`, load average 5 to 77:
+
+    bin/zircon history run --dir DIR --step 45s --partition 90s --scenario kill-fifth,pause-fifth,partition-fifth,wipe-fifth,restart-all
+
+All nine checks held, the 5 s limit at starting nodes included. Every fetch at a healthy node of the main side succeeded, with
+a p99 of at most 1.5 s in each phase. All 1,050 acknowledged chunks had 12 or more copies at their acknowledgement and were read
+back. The 10-minute partition and the replacement of all nodes were last run at 4a81e11.
