@@ -1,0 +1,43 @@
+# Soak
+
+Do memory, descriptors and threads stay flat under load and churn? Descriptors and threads did. Memory did not, until
+the heap was collected periodically. The build with that fix has had no soak of its own.
+
+Each run had 100 node processes on one 8-core VM, and read `/proc` of each process every minute.
+
+    bin/zircon cluster up --dir /tmp/c --nodes 100 --profile reference --join-rate 1
+    bin/zircon bench --dir /tmp/c --duration 60m --cold-rate 10 --zipf-rate 10 --document-rate 0.05 --insert-rate 0.5 \
+      --cold-chunks 1000 --popular-chunks 300 --documents 4 --churn returning --warm-up 2s --idle 2s
+
+| | Run A | Run B |
+|---|---|---|
+| Build | 2dce87c, before `HeapTrimmer` | c97486f and later, which collect after 12 MiB of growth |
+| Recorded load, after a preload | 56 minutes; ended before the hour | 34 minutes |
+| Crashes | 14 | 6 |
+| Requests that succeeded | 68,587 of 68,589; the other two lost their own node | All 41,955 |
+| Wrong bytes, false not-found, errors in the logs | 0 | 0 |
+| Threads, median (maximum) | 24 (27) throughout | 25 to 26 (30) |
+| Descriptors, median (maximum) | 28 (30) throughout | 28 to 29 (31) |
+
+Neither run read its inserts back. Resident memory in MiB, as median (maximum):
+
+| Minute | 0 | 10 | 20 | 30 | 40 | 55 |
+|---|---|---|---|---|---|---|
+| Run A | 129 (158) | 134 (166) | 142 (169) | 149 (178) | 153 (182) | 159 (187) |
+| Run B | 129 (152) | 135 (157) | 135 (156) | 137 (158) | | |
+
+## The growth was garbage
+
+One process of run A got a full collection every 4 minutes. Its live heap stayed between 10.9 and 12.6 MB for 36
+minutes. In an untouched one the old generation grew from 22 to 34 MiB: the serial collector expands it and does not
+collect it. Run B grew at first too, because slow garbage stays below the 12 MiB trigger for a long time.
+
+From minute 17 of run B, half of the processes got `jcmd GC.run` every 5 minutes. Median resident memory:
+
+| Minute | 14 | 18 | 24 | 32 |
+|---|---|---|---|---|
+| Collected every 5 minutes | 135.8 | 134.0 | 134.2 | 134.5 |
+| Untouched | 135.8 | 137.4 | 139.4 | 140.9 |
+
+`HeapTrimmer` therefore also collects any growth once 5 minutes have passed. That costs one full pause in 5 minutes,
+whose length was not measured here. The flat stretch lasted 15 minutes, so it cannot exclude a slow native leak.
