@@ -32,8 +32,16 @@ public sealed interface Operation {
         }
     }
 
-    /** Counts durable copies on nodes of {@code polledColors}. The answer is {@link Answer.ReplicaCount}. */
-    record CountReplicas(ChunkKey key, ColorSet polledColors) implements OnChunk {}
+    /**
+     * Counts durable copies on nodes of {@code polledColors}. The answer is {@link Answer.ReplicaCount}.
+     *
+     * @param committedOnly whether to omit the copies that their nodes may evict
+     */
+    record CountReplicas(ChunkKey key, ColorSet polledColors, boolean committedOnly) implements OnChunk {
+        public CountReplicas(ChunkKey key, ColorSet polledColors) {
+            this(key, polledColors, false);
+        }
+    }
 
     /** An operation for one node, which the sender has no link to. The answer is {@link Answer.Outcome}. */
     sealed interface OnNode extends Operation {

@@ -1,6 +1,8 @@
 package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.model.Arc;
@@ -11,7 +13,12 @@ import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
 import org.zinder.zircon.core.support.Counters;
 
-/** Frees space by deleting copies outside the node's range, each only after k other nodes have confirmed theirs. */
+/**
+ * Frees space by deleting copies outside the node's range, each only after k other nodes have confirmed theirs.
+ *
+ * <p>Only committed copies count, and a copy is not committed from the start of its count to the end of its deletion.
+ * So the k copies that the last count of a key found all remain, however evictions interleave ({@code durable}).
+ */
 final class Evictor {
     private static final double TARGET_FILL_LEVEL = 0.9;
     private static final int BATCH_SIZE = 8;
@@ -24,12 +31,16 @@ final class Evictor {
     private final KeySweep sweep;
     private final Alarm retryAlarm;
     private final Backoff retryBackoff;
+
+    /** At most {@link #BATCH_SIZE}. */
+    private final Set<ChunkKey> evictingKeys = new HashSet<>(0);
+
     private int unproductiveBatchCount;
     private boolean active;
 
     Evictor(RepairContext context, Runnable spaceListener) {
         this.context = context;
-        this.remoteCounter = new RemoteCounter(context);
+        this.remoteCounter = new RemoteCounter(context, /* committedOnly= */ true);
         this.spaceListener = spaceListener;
         this.sweep = new KeySweep(context, BATCH_SIZE, this::evictIfReplicated);
         this.retryAlarm = context.createAlarm(this::runBatch);
@@ -45,6 +56,10 @@ final class Evictor {
             retryBackoff.reset();
             runBatch();
         }
+    }
+
+    boolean isEvicting(ChunkKey key) {
+        return evictingKeys.contains(key);
     }
 
     private void runBatch() {
@@ -73,9 +88,13 @@ final class Evictor {
         return view.toArc(view.getNearExtent().limit(view.getRadius(NeighborView.SELF_INDEX)));
     }
 
-    private void evictIfReplicated(ChunkKey key, Runnable completion) {
+    private void evictIfReplicated(ChunkKey key, Runnable sweepCompletion) {
+        evictingKeys.add(key);
+        Runnable completion = () -> {
+            evictingKeys.remove(key);
+            sweepCompletion.run();
+        };
         confirmReplicas(key, confirmed -> {
-            // Once the range covers the key again, another node may have counted this copy.
             if (!confirmed
                     || getRetainedArc().contains(key.getLocation())
                     || !context.views().isAuthoritative()) {
@@ -92,7 +111,6 @@ final class Evictor {
         });
     }
 
-    /** Only committed copies count, so two nodes that evict at once do not rely on each other. */
     private void confirmReplicas(ChunkKey key, Consumer<Boolean> callback) {
         NeighborView view = context.getView();
         int quota = view.getColorQuota();

@@ -39,7 +39,7 @@ final class HandBack {
 
     HandBack(RepairContext context) {
         this.context = context;
-        this.remoteCounter = new RemoteCounter(context);
+        this.remoteCounter = new RemoteCounter(context, /* committedOnly= */ false);
         this.sweep = new KeySweep(context, BATCH_SIZE, this::checkKey);
         this.alarm = context.createAlarm(this::startSweep);
         this.retryBackoff = new Backoff(

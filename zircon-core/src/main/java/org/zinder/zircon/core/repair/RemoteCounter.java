@@ -6,8 +6,12 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
 
-/** Counts the replicas of a key by greedy routing, for keys whose neighborhood this node does not see in full. */
-record RemoteCounter(RepairContext context) {
+/**
+ * Counts the replicas of a key by greedy routing, for keys whose neighborhood this node does not see in full.
+ *
+ * @param committedOnly as in {@link Operation.CountReplicas}
+ */
+record RemoteCounter(RepairContext context, boolean committedOnly) {
     /** The count of a request that failed. */
     static final int UNKNOWN_COUNT = -1;
 
@@ -30,7 +34,7 @@ record RemoteCounter(RepairContext context) {
     private void countReplicas(ChunkKey key, ColorSet colors, IntConsumer callback) {
         context.router()
                 .route(
-                        new Operation.CountReplicas(key, colors),
+                        new Operation.CountReplicas(key, colors, committedOnly),
                         colors,
                         answer -> callback.accept(
                                 answer instanceof Answer.ReplicaCount(int count) ? count : UNKNOWN_COUNT));

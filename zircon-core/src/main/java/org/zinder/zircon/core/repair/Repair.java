@@ -84,6 +84,11 @@ public final class Repair {
         return puller.getBacklogCount();
     }
 
+    /** Whether the copy of {@code key} may be deleted even if the radius covers it again. */
+    public boolean isEvicting(ChunkKey key) {
+        return evictor.isEvicting(key);
+    }
+
     /** The state of a key of which the store has no copy. */
     public KeyState getMissingKeyState(ChunkKey key) {
         checkStoreFaults();

@@ -62,10 +62,12 @@ final class QueryHandler {
         if (tryStartRead(callback)) {
             // A reconciliation may unlist a key that was pulled between the lookup and its callback.
             KeyState missingState = repair.getMissingKeyState(key);
+            // Likewise, an eviction may end between them.
+            KeyState storedState = getStoredKeyState(key);
             host.chunkStore().contains(key, stored -> {
                 openReadCount--;
                 KeyState state = missingState == KeyState.DENIED ? repair.getMissingKeyState(key) : missingState;
-                callback.accept(stored ? getStoredKeyState(key) : state);
+                callback.accept(stored ? storedState : state);
             });
         }
     }
@@ -94,6 +96,8 @@ final class QueryHandler {
         if (!view.isNear(key.getLocation())) {
             return KeyState.DISTANT;
         }
-        return view.isCovering(NeighborView.SELF_INDEX, key.getLocation()) ? KeyState.COMMITTED : KeyState.SURPLUS;
+        return view.isCovering(NeighborView.SELF_INDEX, key.getLocation()) && !repair.isEvicting(key)
+                ? KeyState.COMMITTED
+                : KeyState.SURPLUS;
     }
 }

@@ -92,7 +92,7 @@ public final class Storage {
                         .start(repair.findListedHolders(key));
             }
             case Operation.Insert(StampedChunk stampedChunk) -> insertChunk(stampedChunk, callback);
-            case Operation.CountReplicas(ChunkKey key, ColorSet colors) -> countReplicas(key, colors, callback);
+            case Operation.CountReplicas count -> countReplicas(count, callback);
         }
     }
 
@@ -157,19 +157,20 @@ public final class Storage {
                 .start();
     }
 
-    private void countReplicas(ChunkKey key, ColorSet colors, Consumer<Answer> callback) {
+    private void countReplicas(Operation.CountReplicas count, Consumer<Answer> callback) {
+        ChunkKey key = count.key();
         if (!isResponsibleFor(key)) {
             callback.accept(FetchResult.RETRY_LATER);
             return;
         }
         NeighborView view = views.getView();
-        long polled = view.getPlacement(key.getLocation()).getNeighborhood() & view.getNodes(colors);
+        long polled = view.getPlacement(key.getLocation()).getNeighborhood() & view.getNodes(count.polledColors());
         ReplicaPoll.start(
                 client,
                 view,
                 polled,
                 key,
-                KeyState::isReplica,
+                count.committedOnly() ? KeyState.COMMITTED::equals : KeyState::isReplica,
                 holders -> callback.accept(createCountAnswer(key, Long.bitCount(holders))));
     }
 

@@ -54,8 +54,11 @@ final class QueryCodec {
             case Operation.Fetch(ChunkKey key) -> writer.writeByte(FETCH).writeKey(key);
             case Operation.Insert(StampedChunk stampedChunk) ->
                 writer.writeByte(INSERT).writeStampedChunk(stampedChunk);
-            case Operation.CountReplicas(ChunkKey key, ColorSet polledColors) ->
-                writer.writeByte(COUNT_REPLICAS).writeKey(key).writeByte(polledColors.bits());
+            case Operation.CountReplicas(ChunkKey key, ColorSet polledColors, boolean committedOnly) ->
+                writer.writeByte(COUNT_REPLICAS)
+                        .writeKey(key)
+                        .writeByte(polledColors.bits())
+                        .writeBoolean(committedOnly);
             case Operation.PunchHole punch ->
                 writer.writeByte(PUNCH_HOLE).writeNodeId(punch.target()).writeAddress(punch.dialerAddress());
             case Operation.DialBack dial ->
@@ -69,7 +72,8 @@ final class QueryCodec {
         return switch (tag) {
             case FETCH -> new Operation.Fetch(reader.readKey());
             case INSERT -> new Operation.Insert(reader.readStampedChunk());
-            case COUNT_REPLICAS -> new Operation.CountReplicas(reader.readKey(), reader.readColorSet());
+            case COUNT_REPLICAS ->
+                new Operation.CountReplicas(reader.readKey(), reader.readColorSet(), reader.readBoolean());
             case PUNCH_HOLE -> new Operation.PunchHole(reader.readNodeId(), reader.readAddress());
             case DIAL_BACK -> new Operation.DialBack(reader.readNodeId(), reader.readContact());
             case LOOKUP -> new Operation.Lookup(reader.readLong());

@@ -140,7 +140,7 @@ final class MessageGenerator {
         return drawOneOf(
                 new Operation.Fetch(drawKey()),
                 new Operation.Insert(drawStampedChunk()),
-                new Operation.CountReplicas(drawKey(), drawColors()));
+                new Operation.CountReplicas(drawKey(), drawColors(), random.nextBoolean()));
     }
 
     private StampedChunk drawStampedChunk() {
