@@ -10,6 +10,9 @@ public interface Transport {
     /** A dial fails if no link exists after this long. */
     Duration DIAL_TIMEOUT = Duration.ofSeconds(5);
 
+    /** With more lag than this, a failed exchange says little about the peer. */
+    Duration OVERLOAD_LAG = Duration.ofMillis(50);
+
     /** Starts accepting inbound links. The acceptor sets each link's listener before it returns. */
     void listen(Consumer<Link> acceptor);
 
@@ -29,10 +32,14 @@ public interface Transport {
     int countBackloggedLinks();
 
     /**
-     * Whether datagrams have recently waited for the processor. Timeouts then say little about peers, and each further
-     * handshake lengthens the wait, so links and tunnels that can wait are opened slowly.
+     * The longest time that events have waited for the processor in the last seconds. It lengthens timeouts, and slows
+     * the work that can wait, since each further handshake or duplicate request adds to it.
      */
+    default long getLagNanos() {
+        return 0;
+    }
+
     default boolean isOverloaded() {
-        return false;
+        return getLagNanos() > OVERLOAD_LAG.toNanos();
     }
 }

@@ -18,9 +18,6 @@ final class LivenessMonitor {
 
     private static final double LAG_DECAY_PER_SWEEP = 0.8;
 
-    /** With more lag than this, peers bypass this node and send their requests twice. */
-    private static final Duration OVERLOAD_LAG = Duration.ofMillis(50);
-
     private final LinkTable links;
     private long sweepNanos;
     private long sweepWallMillis;
@@ -35,10 +32,6 @@ final class LivenessMonitor {
     /** How late the recent sweeps ran at worst, which is how long a datagram may wait before it is read. */
     long getEventLoopLagNanos() {
         return eventLoopLagNanos;
-    }
-
-    boolean isOverloaded() {
-        return eventLoopLagNanos > OVERLOAD_LAG.toNanos();
     }
 
     /**

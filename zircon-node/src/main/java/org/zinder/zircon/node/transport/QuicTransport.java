@@ -126,8 +126,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     @Override
-    public boolean isOverloaded() {
-        return linkContext.monitor().isOverloaded();
+    public long getLagNanos() {
+        return linkContext.monitor().getEventLoopLagNanos();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Transport;
 
 class LivenessMonitorTest {
     private final LivenessMonitor monitor = new LivenessMonitor(new LinkTable(), 0, 0);
@@ -12,14 +13,14 @@ class LivenessMonitorTest {
     @Test
     void lateSweepReportsOverloadUntilPunctualOnesFollow() {
         sweepWithLag(Duration.ofMillis(10));
-        assertThat(monitor.isOverloaded()).isFalse();
+        assertThat(monitor.getEventLoopLagNanos()).isLessThanOrEqualTo(Transport.OVERLOAD_LAG.toNanos());
         sweepWithLag(Duration.ofSeconds(2));
         sweepWithLag(Duration.ZERO);
-        assertThat(monitor.isOverloaded()).isTrue();
+        assertThat(monitor.getEventLoopLagNanos()).isGreaterThan(Transport.OVERLOAD_LAG.toNanos());
         for (int count = 0; count < 10; count++) {
             sweepWithLag(Duration.ZERO);
         }
-        assertThat(monitor.isOverloaded()).isFalse();
+        assertThat(monitor.getEventLoopLagNanos()).isLessThanOrEqualTo(Transport.OVERLOAD_LAG.toNanos());
     }
 
     private void sweepWithLag(Duration lag) {

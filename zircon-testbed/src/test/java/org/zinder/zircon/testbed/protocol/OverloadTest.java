@@ -107,8 +107,8 @@ class OverloadTest {
         }
 
         @Override
-        public boolean isOverloaded() {
-            return overloaded.get();
+        public long getLagNanos() {
+            return overloaded.get() ? Duration.ofMillis(200).toNanos() : 0;
         }
     }
 }
