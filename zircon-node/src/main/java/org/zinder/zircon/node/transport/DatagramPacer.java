@@ -5,6 +5,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DatagramPacket;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.zinder.zircon.core.support.TokenBucket;
 
 /**
  * Passes every outbound datagram of the node through one token bucket. {@link UplinkScheduler} releases a slice of a
@@ -38,7 +39,7 @@ final class DatagramPacer {
         this.socket = socket;
         this.meter = meter;
         this.limitsLocalLinks = limitsLocalLinks;
-        this.bucket = new TokenBucket((double) bytesPerSecond, 0, getNanoTime());
+        this.bucket = new TokenBucket(socket.executor().ticker()::nanoTime, 0, (double) bytesPerSecond);
         setRate(bytesPerSecond);
     }
 
@@ -49,7 +50,7 @@ final class DatagramPacer {
     void setRate(long bytesPerSecond) {
         sliceBytes = Math.clamp((long) (bytesPerSecond * SLICE_SECONDS), MIN_SLICE_BYTES, MAX_SLICE_BYTES);
         queueLimitBytes = Math.max(MIN_QUEUE_LIMIT_BYTES, (long) (bytesPerSecond * MAX_QUEUE_SECONDS));
-        bucket.configure((double) bytesPerSecond, Math.max(MIN_SLICE_BYTES, bytesPerSecond * BURST_SECONDS));
+        bucket.configure(Math.max(MIN_SLICE_BYTES, bytesPerSecond * BURST_SECONDS), (double) bytesPerSecond);
     }
 
     /** The most bytes to release at once, which bounds the wait of a message of higher priority. */
@@ -59,7 +60,7 @@ final class DatagramPacer {
 
     /** Whether a slice may be released now. If not, the capacity listener runs later. */
     boolean requestCapacity() {
-        if (queue.isEmpty() && bucket.getBalance(getNanoTime()) >= 0) {
+        if (queue.isEmpty() && bucket.getTokens() >= 0) {
             return true;
         }
         scheduleTimer();
@@ -120,7 +121,7 @@ final class DatagramPacer {
 
     /** The overdraft lets the datagrams of one slice leave together. */
     private boolean isWithinOverdraft() {
-        return isBursting || bucket.getBalance(getNanoTime()) > -sliceBytes - MIN_SLICE_BYTES;
+        return isBursting || bucket.getTokens() > -sliceBytes - MIN_SLICE_BYTES;
     }
 
     private void writeToSocket(DatagramPacket packet, ChannelPromise promise, int wireBytes) {
@@ -131,7 +132,7 @@ final class DatagramPacer {
     private void scheduleTimer() {
         if (!isTimerScheduled) {
             isTimerScheduled = true;
-            long delayNanos = Math.max(MIN_TIMER_NANOS, bucket.getNanosUntilBalance(0, getNanoTime()));
+            long delayNanos = Math.max(MIN_TIMER_NANOS, bucket.getDeficitNanos());
             var unused = socket.executor().schedule(this::onTimer, delayNanos, TimeUnit.NANOSECONDS);
         }
     }
@@ -150,10 +151,6 @@ final class DatagramPacer {
         } else {
             scheduleTimer();
         }
-    }
-
-    private long getNanoTime() {
-        return socket.executor().ticker().nanoTime();
     }
 
     private record QueuedDatagram(DatagramPacket packet, ChannelPromise promise, int wireBytes) {}

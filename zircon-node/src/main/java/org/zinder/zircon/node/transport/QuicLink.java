@@ -18,6 +18,7 @@ import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.support.TokenBucket;
 import org.zinder.zircon.core.wire.MessageCodec;
 
 /** One QUIC connection, from the start of its handshake. It becomes a {@link Link} when the peer's hello arrives. */
@@ -38,7 +39,7 @@ final class QuicLink implements Link {
     private final Future<?> handshakeTimeout;
     private final Liveness liveness = new Liveness(System.nanoTime());
     private final TokenBucket messageBudget =
-            new TokenBucket(MAX_MESSAGES_PER_SECOND, MAX_MESSAGES_PER_SECOND, System.nanoTime());
+            new TokenBucket(System::nanoTime, MAX_MESSAGES_PER_SECOND, MAX_MESSAGES_PER_SECOND);
     private final ParityGroup sentGroup = new ParityGroup();
     private final ParityGroup receivedGroup = new ParityGroup();
     private final Map<Priority, SendQueue> sendQueues = new EnumMap<>(Priority.class);
@@ -197,7 +198,7 @@ final class QuicLink implements Link {
         long nowNanos = System.nanoTime();
         liveness.recordReceive(nowNanos);
         isRoundTripStale = true;
-        return messageBudget.getBalance(nowNanos) >= 0;
+        return messageBudget.getTokens() >= 0;
     }
 
     void recordWrite() {
