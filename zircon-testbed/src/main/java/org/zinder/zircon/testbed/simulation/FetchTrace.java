@@ -10,15 +10,29 @@ import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
 
 /**
  * Follows one fetch request by causality and checks the {@code unlinkable} invariant on it. The check uses no color: it
  * compares the nodes to which the reader has handed a tunnel with the nodes that receive the key. A chunk retraces the
  * path of its key, so the same comparison covers the chunk and the serving node.
  *
+ * <p>Each sealed fetch gets a {@link ChunkKey} instance of its own, and messages pass as objects. A request belongs to
+ * the fetch if it carries that instance (data flow), or an equal key while an event of the fetch runs (control flow).
+ * Neither depends on what the protocol says about the purpose of the request.
+ *
  * @param hopCount the number of links that the key has crossed since the exit
  */
 record FetchTrace(Origin origin, int hopCount) {
+    /** Copies the key of a fetch, as serialization would, so that no store and no other request shares the instance. */
+    static TunnelMessage copyFetchedKey(TunnelMessage message) {
+        if (message instanceof TunnelMessage.Submit(int requestId, Operation.Fetch(ChunkKey key), ColorSet colors)) {
+            ChunkKey copy = new ChunkKey(key.word0(), key.word1(), key.word2(), key.word3());
+            return new TunnelMessage.Submit(requestId, new Operation.Fetch(copy), colors);
+        }
+        return message;
+    }
+
     /** Starts a trace when a reader seals a fetch, and records its length when the exit seals the chunk. */
     static @Nullable FetchTrace traceSeal(NodeProcess process, TunnelMessage message) {
         if (message instanceof TunnelMessage.Submit submit && submit.operation() instanceof Operation.Fetch fetch) {
@@ -55,31 +69,42 @@ record FetchTrace(Origin origin, int hopCount) {
         if (request.query() instanceof Query.OpenTunnel open) {
             SimulatedCryptography.noteOfferSent(open.handshakeOffer(), sender.node, receiver);
         }
-        ChunkKey key = findFetchedKey(request.query());
+        ChunkKey key = findKey(request.query());
         if (key == null) {
-            // Inserts and repair probe too, so a probe without a trace is no gap in the check.
-            if (request.query() instanceof StorageQuery.Probe probe
-                    && sender.receivedTraces.findTrace(probe.key()) instanceof FetchTrace probing) {
-                probing.checkKeyReceiver(receiver, sender.shard.statistics);
-            }
             return null;
         }
-        FetchTrace current = sender.receivedTraces.findTrace(key);
-        if (current == null) {
+        FetchTrace cause = sender.receivedTraces.findTrace(key);
+        if (cause == null && isFetchOnly(request.query())) {
             sender.shard.statistics.untracedRequestCount++;
             return null;
         }
-        current.checkKeyReceiver(receiver, sender.shard.statistics);
-        return new FetchTrace(current.origin, current.hopCount + 1);
+        if (cause == null
+                && sender.shard.currentTrace instanceof FetchTrace running
+                && running.origin.key.equals(key)) {
+            cause = sender.receivedTraces.findTrace(running.origin.key);
+        }
+        if (cause == null) {
+            return null;
+        }
+        cause.checkKeyReceiver(receiver, sender.shard.statistics);
+        return new FetchTrace(cause.origin, cause.hopCount + 1);
     }
 
-    private static @Nullable ChunkKey findFetchedKey(Query query) {
-        if (query instanceof StorageQuery.Read read) {
-            return read.key();
-        }
-        return query instanceof Query.Route route && route.operation() instanceof Operation.Fetch fetch
-                ? fetch.key()
-                : null;
+    private static @Nullable ChunkKey findKey(Query query) {
+        return switch (query) {
+            case Query.Route route -> route.operation() instanceof Operation.OnChunk onChunk ? onChunk.key() : null;
+            case StorageQuery.Read read -> read.key();
+            case StorageQuery.Probe probe -> probe.key();
+            case StorageQuery.Pull pull -> pull.key();
+            case StorageQuery.Store store -> store.stampedChunk().getKey();
+            default -> null;
+        };
+    }
+
+    /** Inserts and repair send the other queries too, so one of those without a trace is no gap in the check. */
+    private static boolean isFetchOnly(Query query) {
+        return query instanceof StorageQuery.Read
+                || (query instanceof Query.Route route && route.operation() instanceof Operation.Fetch);
     }
 
     private void checkKeyReceiver(SimulatedNode receiver, TrafficStatistics statistics) {

@@ -190,7 +190,8 @@ public final class SimulatedCryptography implements Cryptography {
 
         @Override
         public Opaque seal(TunnelMessage message) {
-            return new Frame(channel, atReader, message, FetchTrace.traceSeal(process, message));
+            TunnelMessage plaintext = FetchTrace.copyFetchedKey(message);
+            return new Frame(channel, atReader, plaintext, FetchTrace.traceSeal(process, plaintext));
         }
 
         @Override
