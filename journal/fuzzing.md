@@ -31,9 +31,10 @@ Edges include Jackson, Netty's HTTP codec and Bouncy Castle's ASN.1, but not the
 regular expressions, so they get little guidance. `Handshake` cannot forge an answer that decrypts;
 `TunnelHandshakeTest` covers what lies behind that check. The reruns used a shared 32-core machine.
 
-1. An IPv4 address mapped into IPv6 decodes to the IPv4 address, so one message has two encodings. Nothing hashes or
-   signs encoded messages, and refusing the long form could break dual-stack sockets. The target's check was relaxed
-   for this case, after a 5 s trial and before the timed run.
+1. An IPv4 address mapped into IPv6 decoded to the IPv4 address, so one message had two encodings. The target's check was
+   relaxed for the timed run, for fear that a refusal would break dual-stack sockets. A later review found it too weak:
+   it accepted any input that is longer than its encoding, ignored bytes included. The decoder now refuses the long form,
+   and the check is equality again. 16 nodes on `[::]` with IPv4 seeds still join, publish and fetch.
 2. A negative uplink in `state.json` was accepted, and is malformed on the wire. Now refused.
 3. The same input lacked `color`: a missing number became 0. A missing `networkSizePeak` disabled the size test
    silently. Now refused.
@@ -50,7 +51,11 @@ answers and tunnel messages, and adds random messages with reused ids and bounda
 no exception, no failed fetch or insert, and no malformed message from an honest node.
 
 The first version required all nodes to be ready at the last instant, and failed on one of 400 runs: a node was between
-two reconciliations and abstained. It became ready again while the peer continued, so the test now allows 30 s.
+two reconciliations and abstained. It became ready again while the peer continued, so the test then allowed 30 s.
+
+A review sampled every node each 100 ms in 400 runs (1de4bcd). There were two lapses, of 0.5 and 1.4 s. In both the node
+was synced and had 8 tunnels, which leaves exits of one color as the cause. So the 30 s hid no bug, but a lapse of any length
+before the last round would have passed. Now all nodes must be ready within 5 s after each of the 120 rounds.
 
 ## Floods
 

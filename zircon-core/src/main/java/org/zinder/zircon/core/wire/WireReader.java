@@ -85,11 +85,16 @@ final class WireReader {
     }
 
     InetSocketAddress readAddress() {
-        byte[] address = readBytes(readByte());
+        byte[] bytes = readBytes(readByte());
         try {
-            return new InetSocketAddress(InetAddress.getByAddress(address), readShort());
+            InetAddress address = InetAddress.getByAddress(bytes);
+            // Both the JDK and Netty give the 4-byte form of an IPv4 peer on a dual-stack socket.
+            if (address.getAddress().length != bytes.length) {
+                throw new MalformedMessageException("an IPv4 address has 4 bytes, got one mapped into IPv6");
+            }
+            return new InetSocketAddress(address, readShort());
         } catch (UnknownHostException e) {
-            throw new MalformedMessageException("an IP address has 4 or 16 bytes, got " + address.length);
+            throw new MalformedMessageException("an IP address has 4 or 16 bytes, got " + bytes.length);
         }
     }
 

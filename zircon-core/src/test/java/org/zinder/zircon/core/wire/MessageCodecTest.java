@@ -91,8 +91,22 @@ class MessageCodecTest {
                         + "0e28");
     }
 
+    @Test
+    void ipv4AddressMappedIntoIpv6IsRejected() {
+        String format = "06" + "0000000000000004" + "0000" + "%s" + "ffff" + "000000050000000600000007";
+        assertThat(decodeHex(format.formatted("04c0000201")))
+                .isEqualTo(new PeerStatus(4, PeerStatus.Interest.NONE, PeerStatus.Reachability.NONE, ADDRESS, 5, 6, 7));
+        assertThatThrownBy(() -> decodeHex(format.formatted("10" + "00".repeat(10) + "ffffc0000201")))
+                .isInstanceOf(MalformedMessageException.class)
+                .hasMessageContaining("IPv4");
+    }
+
+    private static Message decodeHex(String hex) {
+        return MessageCodec.decode(ByteBuffer.wrap(HexFormat.of().parseHex(hex)));
+    }
+
     @Property(seed = "1", tries = 5000)
-    void mutatedMessageIsRejectedOrKeepsItsSize(
+    void mutatedMessageIsRejectedOrEncodesToTheSameBytes(
             @ForAll @IntRange(max = 18) int messageIndex, @ForAll @IntRange(max = 60) int offset, @ForAll byte value) {
         byte[] bytes = MessageCodec.encode(listMessages().get(messageIndex));
         bytes[offset % bytes.length] = value;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.message.Answer;
@@ -66,11 +65,7 @@ class MessageFuzzTest implements FuzzTarget {
         } catch (MalformedMessageException refusal) {
             return false;
         }
-        byte[] encoded = MessageCodec.encode(message);
-        assertThat(MessageCodec.decode(ByteBuffer.wrap(encoded))).isEqualTo(message);
-        // The one value with two encodings is an IPv4 address, which may arrive mapped into IPv6.
-        assertThat(encoded.length < input.length || Arrays.equals(encoded, input))
-                .isTrue();
+        assertThat(MessageCodec.encode(message)).isEqualTo(input);
         return true;
     }
 }

@@ -28,6 +28,8 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 /** The simulator rethrows any exception of a node. {@code -Dzircon.seeds=N} runs more seeds. */
 class SenselessPeerTest {
     private static final int NODE_COUNT = 28;
+    /** Simulated time for one reconciliation, or for one tunnel build when all exits have the same color. */
+    private static final Duration MAX_UNREADY_DURATION = Duration.ofSeconds(5);
 
     static Stream<Arguments> listCases() {
         return LongStream.rangeClosed(1, Integer.getInteger("zircon.seeds", 2))
@@ -74,16 +76,17 @@ class SenselessPeerTest {
                     senselessNode.restart();
                 }
                 network.runFor(Duration.ofSeconds(2));
+                assertThat(network.runUntil(() -> areAllReady(honestNodes), MAX_UNREADY_DURATION))
+                        .as("all honest nodes are ready after round %d", round)
+                        .isTrue();
             }
 
             assertThat(peer.getDrawnCount()).isGreaterThan(100);
-            // A neighbor that keeps leaving and joining the ring makes a node abstain until its next reconciliation.
-            assertThat(network.runUntil(
-                            () -> honestNodes.stream()
-                                    .allMatch(node -> Networks.getStatus(node).ready()),
-                            Duration.ofSeconds(30)))
-                    .isTrue();
         }
+    }
+
+    private static boolean areAllReady(List<SimulatedNode> nodes) {
+        return nodes.stream().allMatch(node -> Networks.getStatus(node).ready());
     }
 
     /** A node that repeated a peer's extreme value out of range would lose its links to honest nodes. */
