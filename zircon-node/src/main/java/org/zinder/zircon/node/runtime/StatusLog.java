@@ -23,6 +23,11 @@ public final class StatusLog {
                 LOG.warn("{}", problem.message());
             }
         }
+        for (Problem problem : previousProblems) {
+            if (!problem.severity().equals("info") && !report.problems().contains(problem)) {
+                LOG.info("Resolved: {}", problem.code());
+            }
+        }
         if (report.ready() && !wasReady) {
             LOG.info(
                     "Ready as a {}: {} links, about {} nodes",
