@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.zinder.zircon.node.config.Units;
 import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterDirectory;
+import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.ClusterState;
 import org.zinder.zircon.testbed.cluster.Deadline;
 import org.zinder.zircon.testbed.cluster.Parallel;
@@ -193,8 +194,21 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
         try (HistoryFile history = HistoryFile.create(historyDirectory, header);
                 RequestExecutor executor = new RequestExecutor(cluster, history)) {
             step.run(executor, history);
+            recordExitedNodes(name, history);
             history.append(new HistoryEntry.End());
             return history.getPath();
+        }
+    }
+
+    /** Such nodes take no requests, so a crash of the product would otherwise show in no figure. */
+    private void recordExitedNodes(String stepName, HistoryFile history) throws IOException, InterruptedException {
+        // A crash command kills before it writes the state, and holds the lock meanwhile.
+        List<ClusterNode> exited =
+                cluster.getDirectory().runLocked(() -> cluster.readState().findExitedNodes());
+        if (!exited.isEmpty()) {
+            history.append(new HistoryEntry.Warning(
+                    exited.size() + " nodes had exited without a cluster command at the end of step " + stepName
+                            + "; see " + exited.getFirst().logFile()));
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
     @JsonSubTypes.Type(HistoryEntry.ReadBack.class),
     @JsonSubTypes.Type(HistoryEntry.Violation.class),
     @JsonSubTypes.Type(HistoryEntry.Event.class),
+    @JsonSubTypes.Type(HistoryEntry.Warning.class),
     @JsonSubTypes.Type(HistoryEntry.Usage.class),
     @JsonSubTypes.Type(HistoryEntry.Cost.class),
     @JsonSubTypes.Type(HistoryEntry.End.class)
@@ -52,8 +53,11 @@ sealed interface HistoryEntry {
     /** Wrong bytes or a false not-found, in any step. */
     record Violation(long epochMillis, Outcome outcome, Item item, int nodeIndex) implements HistoryEntry {}
 
-    /** A fault that the run injected, or a warning. */
+    /** A fault that the run injected. */
     record Event(long epochMillis, String description) implements HistoryEntry {}
+
+    /** A condition that limits the meaning of the figures. */
+    record Warning(String description) implements HistoryEntry {}
 
     /** The node processes of one host over the 10 s before {@code epochMillis}. */
     record Usage(long epochMillis, int nodeCount, double cores, long residentBytes, long maxProcessResidentBytes)

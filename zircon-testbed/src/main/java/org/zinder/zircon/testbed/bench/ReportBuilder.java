@@ -60,6 +60,7 @@ final class ReportBuilder {
                 }
                 case HistoryEntry.Violation violation -> violations.add(violation.outcome());
                 case HistoryEntry.Event event -> events.add(new OnHost<>(hostIndex, event));
+                case HistoryEntry.Warning warning -> warnings.add("host " + hostIndex + ": " + warning.description());
                 case Usage usage -> usages.add(new OnHost<>(hostIndex, usage));
                 case HistoryEntry.Cost cost -> costs.add(new OnHost<>(hostIndex, cost));
                 case Header _, HistoryEntry.End _ -> {}

@@ -41,6 +41,14 @@ public record ClusterState(
                 .toList();
     }
 
+    /** The nodes whose process has ended although no command stopped them. */
+    public List<ClusterNode> findExitedNodes() {
+        Set<ClusterNode> running = Set.copyOf(findRunningNodes());
+        return nodes.stream()
+                .filter(node -> !node.crashed() && !running.contains(node))
+                .toList();
+    }
+
     public List<NodeProcess> findRunningProcesses() {
         return nodes.stream()
                 .map(ClusterNode::toProcess)

@@ -41,6 +41,7 @@ class ClusterEndToEndTest {
             checkWipe(cluster);
             checkBench(bench);
             checkDemo(cluster);
+            checkExitWarning(cluster, directory.resolve("exit-histories"));
             pauseProcess(cluster.readState().getNode(0));
         }
         assertThat(cluster.readState().findRunningProcesses()).isEmpty();
@@ -97,6 +98,19 @@ class ClusterEndToEndTest {
         new Demo(cluster, 500_000, output::add).run();
         assertThat(output.getLast()).contains("every byte is identical");
         assertThat(cluster.readState().findRunningNodes()).hasSize(19);
+    }
+
+    private static void checkExitWarning(Cluster cluster, Path historyDirectory) throws Exception {
+        ProcessHandle process =
+                cluster.readState().getNode(23).toProcess().findHandle().orElseThrow();
+        process.destroyForcibly();
+        process.onExit().join();
+        Path history = new Bench(cluster, historyDirectory, Bench.UNLIMITED_RATE, _ -> {})
+                .readBack(List.of(), List.of(), TIMEOUT);
+        assertThat(BenchReport.read(List.of(history), null).warnings())
+                .singleElement()
+                .asString()
+                .contains("exited without a cluster command");
     }
 
     private static void pauseProcess(ClusterNode node) throws Exception {
