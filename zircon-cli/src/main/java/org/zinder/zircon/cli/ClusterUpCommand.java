@@ -10,7 +10,6 @@ import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.config.Units;
 import org.zinder.zircon.testbed.cluster.ClusterSettings;
-import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,17 +27,8 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "Number of nodes. Default: ${DEFAULT-VALUE}.")
     int nodeCount = 32;
 
-    @Option(
-            names = "--nodes-per-process",
-            paramLabel = "N",
-            description = "Nodes that share the threads of one JVM. Default: ${DEFAULT-VALUE}.")
-    int nodesPerProcess = 1;
-
-    @Option(
-            names = "--profile",
-            paramLabel = "PROFILE",
-            description = "Emulated network: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-    NetworkProfile profile = NetworkProfile.LOOPBACK;
+    @Mixin
+    ClusterNodeOptions nodeOptions = new ClusterNodeOptions();
 
     @Option(
             names = "--storage",
@@ -109,8 +99,8 @@ final class ClusterUpCommand implements Callable<Integer> {
         cluster.openCluster()
                 .start(new ClusterSettings(
                         nodeCount,
-                        nodesPerProcess,
-                        profile,
+                        nodeOptions.nodesPerProcess,
+                        nodeOptions.profile,
                         Units.parseBytes(storage),
                         Units.parseBytes(pathCache),
                         uploadLimit == null ? NodeConfig.NO_UPLOAD_LIMIT : Units.parseRate(uploadLimit),

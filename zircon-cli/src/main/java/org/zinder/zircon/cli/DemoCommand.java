@@ -12,14 +12,15 @@ import org.zinder.zircon.testbed.bench.Demo;
 import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterDirectory;
 import org.zinder.zircon.testbed.cluster.ClusterSettings;
-import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code zircon demo}. */
-@Command(description = "Start a local cluster, publish a file, crash a fifth of the nodes, fetch, verify and stop.")
+@Command(
+        description = "Start a local cluster, publish a file, crash a fifth of the nodes, fetch, verify and stop.",
+        footer = "%nWith less than 5 GB of memory, use --nodes-per-process 8.")
 final class DemoCommand implements Callable<Integer> {
     private static final int CLUSTER_SIZE = 32;
     private static final long FILE_BYTES = 7_000_000;
@@ -35,23 +36,15 @@ final class DemoCommand implements Callable<Integer> {
     @SuppressWarnings("NullAway.Init")
     CommandSpec spec;
 
-    @Option(
-            names = "--nodes-per-process",
-            paramLabel = "N",
-            description = "Nodes in each JVM; use 8 with less than 5 GB of memory. Default: ${DEFAULT-VALUE}.")
-    int nodesPerProcess = 1;
-
-    @Option(
-            names = "--profile",
-            paramLabel = "PROFILE",
-            description = "Emulated network: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-    NetworkProfile profile = NetworkProfile.LOOPBACK;
+    @Mixin
+    ClusterNodeOptions nodeOptions = new ClusterNodeOptions();
 
     private volatile boolean cancelled;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterSettings settings = ClusterSettings.createLocal(CLUSTER_SIZE, nodesPerProcess, profile)
+        ClusterSettings settings = ClusterSettings.createLocal(
+                        CLUSTER_SIZE, nodeOptions.nodesPerProcess, nodeOptions.profile)
                 .withJvmOptions(JVM_OPTIONS);
         Path directory = Files.createTempDirectory("zircon-demo-");
         CountDownLatch cleanedUp = new CountDownLatch(1);
