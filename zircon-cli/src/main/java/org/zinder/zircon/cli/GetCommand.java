@@ -30,15 +30,15 @@ final class GetCommand extends ReadCommand {
     @Override
     ExitCode runTransfer() throws IOException, InterruptedException {
         LinkTarget target = parseTarget();
+        Path path = Path.of(output);
+        if (printsJson && (output.equals(STANDARD_STREAM) || isSpecialFile(path))) {
+            throw new IllegalArgumentException("--json needs a file or directory as --output, got '" + output + "'");
+        }
         if (output.equals(STANDARD_STREAM)) {
-            if (printsJson) {
-                throw new IllegalArgumentException("--json and '-o -' both write to stdout; use only one");
-            }
             // System.out would hide a closed pipe or a full disk.
             writeToStream(target, new FileOutputStream(FileDescriptor.out));
             return ExitCode.SUCCESS;
         }
-        Path path = Path.of(output);
         if (isSpecialFile(path)) {
             // Renaming would replace the device or pipe itself, such as /dev/null.
             try (OutputStream stream = Files.newOutputStream(path)) {

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.identity.Invite;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -30,9 +33,19 @@ abstract class ReadCommand extends TransferCommand {
     Path inviteFile;
 
     final ZirconClient connect() throws IOException, InterruptedException {
-        if (inviteFile == null
-                || (dataDirectory.path != null && dataDirectory.findEndpoint().isPresent())) {
+        if (inviteFile == null) {
             return new ZirconClient(dataDirectory.requireEndpoint());
+        }
+        Invite invite = Invite.read(inviteFile);
+        if (dataDirectory.path != null && dataDirectory.findEndpoint().isPresent()) {
+            // A node of another network would answer not-found.
+            new DataDirectory(dataDirectory.path).checkInvite(invite);
+            return new ZirconClient(dataDirectory.requireEndpoint());
+        }
+        // Any other role would take the invite's ring position, without the limits of its config.toml.
+        if (invite.getMember().role() != Role.READER) {
+            throw new IllegalArgumentException("--invite must be a reader invite, but " + inviteFile
+                    + " is for a ring node; run 'zircon node' with it, then omit --invite here");
         }
         return new ZirconClient(EmbeddedNode.start(inviteFile, dataDirectory.path));
     }

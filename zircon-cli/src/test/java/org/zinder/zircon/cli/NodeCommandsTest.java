@@ -18,6 +18,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.runtime.NodeJvm;
 import org.zinder.zircon.node.runtime.ZirconNode;
@@ -26,6 +29,7 @@ import org.zinder.zircon.node.runtime.ZirconNode;
 @Timeout(300)
 class NodeCommandsTest {
     private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+    private static final String ABSENT_LINK = new FileLink(new ChunkKey(1, 2, 3, 4), new FileKey(5, 6, 7, 8)).toUri();
 
     @TempDir
     Path directory;
@@ -96,6 +100,24 @@ class NodeCommandsTest {
                     .doesNotContain(node.getApiEndpoint().token());
             runCommand("open", "--player", "--data-dir", dataDirectory).assertFailure(2, "needs a LINK");
             runCommand("open", "zircon://abc", "--data-dir", dataDirectory).assertFailure(2, "damaged");
+        }
+    }
+
+    @Test
+    void readCommandRefusesTheInviteOfARingNode() {
+        runCommand("get", ABSENT_LINK, "--invite", invite, "--data-dir", dataDirectory)
+                .assertFailure(2, "must be a reader invite");
+        assertThat(dataDirectory).doesNotExist();
+    }
+
+    @Test
+    void readCommandRefusesARunningNodeOfAnotherInvite() throws IOException {
+        String readerInvite = runCommand("network", "invite", authority, "--role", "reader")
+                .stdout()
+                .strip();
+        try (var _ = ZirconNode.start(NodeConfig.createEphemeral(dataDirectory, invite))) {
+            runCommand("get", ABSENT_LINK, "--invite", readerInvite, "--data-dir", dataDirectory)
+                    .assertFailure(2, "different invite");
         }
     }
 

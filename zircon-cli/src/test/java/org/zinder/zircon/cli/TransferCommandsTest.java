@@ -100,6 +100,7 @@ class TransferCommandsTest {
         assertFailure(3, "not found", "get", absentLink);
         assertFailure(2, "damaged", "get", absentLink.substring(0, 100));
         assertFailure(2, "no such directory", "get", absentLink, "-o", "missing/file");
+        assertFailure(2, "--json needs a file", "get", absentLink, "--json", "-o", "/dev/null");
         assertFailure(2, "missing: no such file", "put", "missing");
         assertFailure(2, "PATH is empty", "put", "");
         assertThat(directory.toFile().list()).containsExactly("stderr");

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.zinder.zircon.node.identity.Invite;
 
 /** The layout of a node's data directory, as described in {@code docs/formats/data-directory.md}. */
 public record DataDirectory(Path path) {
@@ -45,6 +46,15 @@ public record DataDirectory(Path path) {
                     new ApiEndpoint(url, Files.readString(getApiTokenFile()).strip()));
         } catch (NoSuchFileException stillStarting) {
             return Optional.empty();
+        }
+    }
+
+    /** Throws if the directory holds another invite, since its chunks and guards belong to one identity. */
+    public void checkInvite(Invite invite) throws IOException {
+        Path file = getInviteFile();
+        if (Files.exists(file) && !Invite.read(file).getMember().equals(invite.getMember())) {
+            throw new ConfigException("data directory " + path + " belongs to a different invite;"
+                    + " omit --invite to keep using that one, or choose another --data-dir");
         }
     }
 

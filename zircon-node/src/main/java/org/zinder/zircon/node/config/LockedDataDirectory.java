@@ -110,14 +110,10 @@ public final class LockedDataDirectory implements Closeable {
         }
     }
 
-    /** The chunks and the guards belong to one identity. A new copy of its invite may bring other seeds. */
+    /** A new copy of the same identity's invite may bring other seeds. */
     private void storeInvite() throws IOException {
-        Path file = layout.getInviteFile();
-        if (Files.exists(file) && !Invite.read(file).getMember().equals(invite.getMember())) {
-            throw new ConfigException("data directory " + layout.path() + " belongs to a different invite;"
-                    + " omit --invite to keep using that one, or choose another --data-dir");
-        }
-        invite.write(file);
+        layout.checkInvite(invite);
+        invite.write(layout.getInviteFile());
     }
 
     private String loadOrCreateToken() throws IOException {
