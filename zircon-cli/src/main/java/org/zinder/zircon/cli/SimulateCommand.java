@@ -8,11 +8,15 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.RepairPolicy;
+import org.zinder.zircon.node.config.Units;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.HostModel;
 import org.zinder.zircon.testbed.simulation.report.ReportText;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
 import org.zinder.zircon.testbed.simulation.scenario.ChurnModel;
+import org.zinder.zircon.testbed.simulation.scenario.LoadMix;
 import org.zinder.zircon.testbed.simulation.scenario.Scenario;
 import org.zinder.zircon.testbed.simulation.scenario.Simulation;
 import org.zinder.zircon.testbed.simulation.scenario.SimulationOptions;
@@ -84,6 +88,37 @@ final class SimulateCommand implements Callable<Integer> {
     boolean disablesPathCache;
 
     @Option(
+            names = "--path-cache",
+            paramLabel = "SIZE",
+            description = "Path cache of each node (default: ${DEFAULT-VALUE}).")
+    String pathCache = (NodeSettings.DEFAULT_PATH_CACHE_BYTES >> 20) + "MiB";
+
+    @Option(
+            names = "--mix",
+            paramLabel = "M",
+            description = "Content and requests: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    LoadMix loadMix = LoadMix.ARCHIVE;
+
+    @Option(
+            names = "--nodes-per-core",
+            paramLabel = "COUNT",
+            description = "Share cores as a test cluster does (default: no node waits for a core).")
+    @Nullable
+    Integer nodesPerCore;
+
+    @Option(
+            names = "--packet-cpu",
+            paramLabel = "MICROS",
+            description = "Time of a shared core per packet (default: ${DEFAULT-VALUE}).")
+    int packetCpuMicros = (int) (HostModel.DEFAULT_PACKET_CPU_NANOS / 1000);
+
+    @Option(
+            names = "--extra-round-trip",
+            paramLabel = "MILLIS",
+            description = "Delay of a test cluster's own network (default: 0).")
+    double extraRoundTripMillis;
+
+    @Option(
             names = "--threads",
             paramLabel = "COUNT",
             description = "Changes the speed only (default: by cores and nodes).")
@@ -116,8 +151,19 @@ final class SimulateCommand implements Callable<Integer> {
         return ExitCode.SUCCESS.getValue();
     }
 
+    private HostModel createHostModel() {
+        if (nodesPerCore != null && nodesPerCore < 1) {
+            throw new IllegalArgumentException("--nodes-per-core must be at least 1, got " + nodesPerCore);
+        }
+        return new HostModel(
+                nodesPerCore == null ? 0 : Math.ceilDiv(nodeCount, nodesPerCore),
+                1000L * packetCpuMicros,
+                Math.round(extraRoundTripMillis * 1e6));
+    }
+
     private SimulationOptions createOptions() {
         int coreCount = Math.min(MAX_DEFAULT_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+        long pathCacheBytes = disablesPathCache ? 0 : Units.parseBytes(pathCache);
         return new SimulationOptions(
                 scenario,
                 nodeCount,
@@ -127,8 +173,9 @@ final class SimulateCommand implements Callable<Integer> {
                 profile,
                 churn,
                 Objects.requireNonNullElse(fetchesPerSecond, SimulationOptions.getDefaultFetchesPerSecond(nodeCount)),
-                settings ->
-                        (disablesPathCache ? settings.withPathCacheBytes(0) : settings).withRepairPolicy(repairPolicy),
+                settings -> settings.withPathCacheBytes(pathCacheBytes).withRepairPolicy(repairPolicy),
+                loadMix,
+                createHostModel(),
                 Objects.requireNonNullElse(threadCount, Math.clamp(nodeCount / MIN_NODES_PER_THREAD, 1, coreCount)));
     }
 }

@@ -4,16 +4,16 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /** Draws rank {@code r}, counted from 0, with a probability proportional to {@code 1 / (r + 1)}. */
-final class ZipfSampler {
+public final class ZipfSampler {
     private final double[] cumulativeWeights;
 
-    ZipfSampler(int rankCount) {
+    public ZipfSampler(int rankCount) {
         cumulativeWeights = new double[rankCount];
         Arrays.setAll(cumulativeWeights, rank -> 1.0 / (rank + 1));
         Arrays.parallelPrefix(cumulativeWeights, Double::sum);
     }
 
-    int drawRank(RandomGenerator random) {
+    public int drawRank(RandomGenerator random) {
         int index = Arrays.binarySearch(
                 cumulativeWeights, random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]));
         return index >= 0 ? index : -index - 1;

@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.simulation;
 
+import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
 
@@ -13,6 +14,9 @@ final class Delivery extends ProcessEvent {
     /** The time that the sender's uplink took for the message. It is 0 if the downlink need not queue it (again). */
     int serializationNanos;
 
+    /** The time that the message waited for the shared cores of both ends. */
+    int coreWaitMicros;
+
     Delivery(SimulatedLink receivingEnd, Message message, TrafficClass trafficClass, int sizeBytes) {
         this.receivingEnd = receivingEnd;
         this.message = message;
@@ -23,6 +27,17 @@ final class Delivery extends ProcessEvent {
     @Override
     NodeProcess getProcess() {
         return receivingEnd.process;
+    }
+
+    /** A message that a core would leave unacknowledged for the silence timeout ends its link, and costs nothing. */
+    @Override
+    long reserveTurn(SharedCore core) {
+        long backlogNanos = core.getBacklogNanos();
+        if (backlogNanos > Link.SILENCE_TIMEOUT.toNanos() && receivingEnd.isOpen()) {
+            receivingEnd.fail();
+        }
+        coreWaitMicros += (int) (backlogNanos / 1000);
+        return core.addWork(receivingEnd.isClosed() ? 0 : PacketModel.getPacketCount(sizeBytes));
     }
 
     @Override

@@ -17,6 +17,9 @@ final class Dial extends Event {
     private static final long FIRST_RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(333);
     private static final int HANDSHAKE_PACKET_COUNT = 4;
 
+    /** A dial costs each end as much as 100 packets, half in each of its two steps. */
+    private static final int CPU_PACKETS_PER_STEP = 50;
+
     private final NodeProcess dialer;
     private final SimulatedNode target;
     private final Consumer<@Nullable Link> callback;
@@ -24,7 +27,9 @@ final class Dial extends Event {
     private final long deadlineNanos;
     private final Cancellable timeout;
     private long retransmissionNanos = FIRST_RETRANSMISSION_NANOS;
+    private long dialerBacklogNanos;
     private boolean admitted;
+    private boolean queued;
     private @Nullable SimulatedLink dialerEnd;
 
     private Dial(NodeProcess dialer, SimulatedNode target, Consumer<@Nullable Link> callback, Cancellable timeout) {
@@ -42,6 +47,10 @@ final class Dial extends Event {
         Cancellable timeout = dialer.schedule(Transport.DIAL_TIMEOUT, () -> callback.accept(null));
         if (target != null) {
             Dial dial = new Dial(dialer, target, callback, timeout);
+            if (dialer.core instanceof SharedCore core) {
+                dial.dialerBacklogNanos = core.getBacklogNanos();
+                core.addWork(CPU_PACKETS_PER_STEP);
+            }
             dialer.events.post(target.shard.events.getIndex(), dial, dialer.getNanoTime() + dial.roundTripNanos / 2);
         }
     }
@@ -49,22 +58,39 @@ final class Dial extends Event {
     @Override
     protected void run() {
         if (dialerEnd != null) {
-            complete(dialerEnd);
+            if (!waitForCore(dialer)) {
+                complete(dialerEnd);
+            }
             return;
         }
         NodeProcess acceptor = target.findRunningProcess();
         if (acceptor == null || !isPathOpen() || !acceptor.transport.admits(dialer.node)) {
             scheduleAtTarget(retransmissionNanos);
             retransmissionNanos *= 2;
-        } else if (!admitted) {
+            return;
+        }
+        if (waitForCore(acceptor)) {
+            return;
+        }
+        if (!admitted) {
             admitted = true;
             scheduleAtTarget(roundTripNanos
+                    + dialerBacklogNanos
                     + drawLossDelayNanos(acceptor, target, 1)
                     + drawLossDelayNanos(acceptor, dialer.node, HANDSHAKE_PACKET_COUNT)
                     + drawLossDelayNanos(acceptor, target, HANDSHAKE_PACKET_COUNT));
         } else {
             accept(acceptor);
         }
+    }
+
+    /** Returns true if this step runs again later, when the shared core of {@code process} reaches it. */
+    private boolean waitForCore(NodeProcess process) {
+        queued = !queued && process.core != null && process.isRunning();
+        if (queued && process.core instanceof SharedCore core) {
+            process.events.schedule(this, core.addWork(CPU_PACKETS_PER_STEP));
+        }
+        return queued;
     }
 
     private void accept(NodeProcess acceptor) {

@@ -17,6 +17,7 @@ final class NodeProcess implements Scheduler {
     final Uplink uplink;
     final ReceivedTraces receivedTraces = new ReceivedTraces();
     final SimulatedTransport transport;
+    final @Nullable SharedCore core;
 
     private final List<ProcessEvent> postponedEvents = new ArrayList<>();
     private SimulatedNode.State state = SimulatedNode.State.RUNNING;
@@ -26,6 +27,7 @@ final class NodeProcess implements Scheduler {
         this.shard = node.shard;
         this.events = shard.events;
         this.networkRandom = networkRandom;
+        this.core = node.core;
         this.uplink = new Uplink(this);
         this.transport = new SimulatedTransport(this);
     }
@@ -65,6 +67,14 @@ final class NodeProcess implements Scheduler {
 
     void dispatch(ProcessEvent event) {
         if (isRunning()) {
+            if (core != null && !event.queued) {
+                event.queued = true;
+                long turnNanos = event.reserveTurn(core);
+                if (turnNanos > getNanoTime()) {
+                    events.schedule(event, turnNanos);
+                    return;
+                }
+            }
             shard.currentTrace = event.trace;
             event.handle();
             shard.currentTrace = null;

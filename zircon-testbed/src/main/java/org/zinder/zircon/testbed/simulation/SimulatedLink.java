@@ -22,6 +22,7 @@ import org.zinder.zircon.testbed.simulation.engine.Event;
 final class SimulatedLink implements Link {
     private static final int INITIAL_WINDOW_BYTES = 200 * PacketModel.PAYLOAD_BYTES;
     private static final int MAX_WINDOW_BYTES = 1 << 28;
+    private static final int ROUND_TRIP_SMOOTHING_DIVISOR = 8;
     private static final long KEEPALIVE_NANOS = KEEPALIVE_INTERVAL.toNanos();
     private static final long SILENCE_NANOS = SILENCE_TIMEOUT.toNanos();
 
@@ -38,6 +39,10 @@ final class SimulatedLink implements Link {
     private final float lossRate;
     private final byte remoteShardIndex;
     private SimulatedLink remoteEnd = this;
+
+    /** The part of QUIC's smoothed round trip that is spent waiting for shared cores. */
+    private int smoothedCoreWaitMicros;
+
     private @Nullable Listener listener;
     private boolean closed;
     private long lastSendNanos;
@@ -82,7 +87,7 @@ final class SimulatedLink implements Link {
 
     @Override
     public long getRoundTripNanos() {
-        return roundTripNanos;
+        return roundTripNanos + 1000L * smoothedCoreWaitMicros;
     }
 
     @Override
@@ -126,6 +131,10 @@ final class SimulatedLink implements Link {
         return remoteEnd;
     }
 
+    boolean isOpen() {
+        return listener != null;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -152,6 +161,10 @@ final class SimulatedLink implements Link {
     void propagate(Delivery delivery, long departureNanos) {
         int packetCount = PacketModel.getPacketCount(delivery.sizeBytes);
         long arrivalNanos = departureNanos + roundTripNanos / 2 + drawLossDelayNanos(packetCount);
+        if (process.core instanceof SharedCore core) {
+            delivery.coreWaitMicros = (int) (core.getBacklogNanos() / 1000);
+            core.addWork(packetCount);
+        }
         if (packetCount > 1) {
             arrivalNanos += getSlowStartDelayNanos(delivery.sizeBytes, departureNanos);
         }
@@ -175,6 +188,7 @@ final class SimulatedLink implements Link {
         if (heldDeliveries != null) {
             heldDeliveries.add(delivery);
         } else if (delivery.serializationNanos == 0 || process.transport.passDownlink(delivery)) {
+            smoothedCoreWaitMicros += (delivery.coreWaitMicros - smoothedCoreWaitMicros) / ROUND_TRIP_SMOOTHING_DIVISOR;
             if (delivery.message instanceof Message.Request request) {
                 noteRequest(request, delivery.trace);
             }
@@ -211,6 +225,15 @@ final class SimulatedLink implements Link {
         boolean awaitsAcknowledgement = idleNanos < roundTripNanos / 2;
         long probeNanos = nowNanos - idleNanos + (awaitsAcknowledgement ? 0 : KEEPALIVE_NANOS);
         scheduleSilenceTimeout(probeNanos + SILENCE_NANOS);
+    }
+
+    /** Closes this end, and tells the remote end and the listener. */
+    void fail() {
+        Listener notified = listener;
+        close();
+        if (notified != null) {
+            notified.onClosed();
+        }
     }
 
     /** Discards an end whose handshake failed. The remote end learns of it only from the silence. */
@@ -254,13 +277,7 @@ final class SimulatedLink implements Link {
 
     private void scheduleSilenceTimeout(long closeNanos) {
         endOutage();
-        outage = new Outage(closeNanos, process.schedule(closeNanos - process.getNanoTime(), () -> {
-            Listener notified = listener;
-            close();
-            if (notified != null) {
-                notified.onClosed();
-            }
-        }));
+        outage = new Outage(closeNanos, process.schedule(closeNanos - process.getNanoTime(), this::fail));
     }
 
     private void endOutage() {

@@ -60,13 +60,18 @@ public final class SimulatedNetwork implements AutoCloseable {
     private static final Duration GROWTH_STEP = Duration.ofSeconds(1);
     private static final double GROWTH_PER_STEP = 0.1;
 
+    /** Faster joins saturate shared cores. */
+    private static final double JOINS_PER_SHARED_CORE_AND_STEP = 0.1;
+
     private final long seed;
+    private final HostModel hostModel;
     private final NetworkProfile profile;
     private final long windowNanos;
     private final Engine engine;
     private final SplittableRandom nodeRandom;
     private final SplittableRandom callerRandom;
     private final List<NodeShard> shards = new ArrayList<>();
+    private final List<SharedCore> cores = new ArrayList<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Member readerMember;
     private List<InetSocketAddress> seeds = List.of();
@@ -85,7 +90,12 @@ public final class SimulatedNetwork implements AutoCloseable {
 
     /** {@code threadCount} changes the speed only, never the result. */
     public SimulatedNetwork(long seed, NetworkProfile profile, int threadCount) {
+        this(seed, profile, HostModel.DEDICATED, threadCount);
+    }
+
+    public SimulatedNetwork(long seed, NetworkProfile profile, HostModel hostModel, int threadCount) {
         this.seed = seed;
+        this.hostModel = hostModel;
         this.profile = profile;
         NodeConditions nearest = NetworkProfile.LOOPBACK.getNodeConditions(seed, 0);
         this.windowNanos = Math.max(MIN_WINDOW_NANOS, profile.getRoundTripNanos(nearest, nearest) / 2);
@@ -160,15 +170,12 @@ public final class SimulatedNetwork implements AutoCloseable {
     /** Creates an offline node. Colors go round-robin, and all readers share one invite. */
     public SimulatedNode createNode(Role role, NodeConditions conditions) {
         int index = nodes.size();
-        int shardIndex = index / CONSECUTIVE_NODES_PER_SHARD % Engine.SHARD_COUNT;
-        if (shardIndex == shards.size()) {
-            shards.add(new NodeShard(engine.addShard()));
-        }
+        SharedCore core = hostModel.sharesCores() ? findOrAddCore(hostModel.getCoreIndex(index)) : null;
+        NodeShard shard = core != null ? core.shard : findOrAddShard(index / CONSECUTIVE_NODES_PER_SHARD);
         Member member = role == Role.READER
                 ? readerMember
                 : new Member(drawNodeId(), role, Color.ALL.get(invitedCount++ % Color.COUNT));
-        SimulatedNode node =
-                new SimulatedNode(this, shards.get(shardIndex), index, member, conditions, nodeRandom.split());
+        SimulatedNode node = new SimulatedNode(this, shard, core, index, member, conditions, nodeRandom.split());
         nodes.add(node);
         if (becomesSeed(role)) {
             seeds = Stream.concat(seeds.stream(), Stream.of(node.getAddress())).toList();
@@ -191,13 +198,20 @@ public final class SimulatedNetwork implements AutoCloseable {
         return added;
     }
 
-    /** Starts {@code offlineNodes} in order while time passes, so that the network grows by a tenth a second. */
+    /**
+     * Starts {@code offlineNodes} in order while time passes, so that the network grows by a tenth a second, or as fast
+     * as shared cores permit.
+     */
     public void startGradually(List<SimulatedNode> offlineNodes) {
         int runningCount = getRunningNodes().size();
         Iterator<SimulatedNode> remaining = offlineNodes.iterator();
+        double maxBatchCount = hostModel.sharesCores()
+                ? hostModel.sharedCoreCount() * JOINS_PER_SHARED_CORE_AND_STEP
+                : Double.POSITIVE_INFINITY;
+        double dueCount = 0;
         while (remaining.hasNext()) {
-            int batchCount = Math.max(SEED_COUNT, (int) (runningCount * GROWTH_PER_STEP));
-            for (int count = 0; count < batchCount && remaining.hasNext(); count++) {
+            dueCount += Math.min(maxBatchCount, Math.max(SEED_COUNT, (int) (runningCount * GROWTH_PER_STEP)));
+            for (; dueCount >= 1 && remaining.hasNext(); dueCount--) {
                 remaining.next().start();
                 runningCount++;
             }
@@ -294,7 +308,8 @@ public final class SimulatedNetwork implements AutoCloseable {
 
     /** The propagation delay of a round trip, without queueing or loss. */
     public long getRoundTripNanos(SimulatedNode first, SimulatedNode second) {
-        return Math.max(2 * windowNanos, profile.getRoundTripNanos(first.getConditions(), second.getConditions()));
+        return Math.max(2 * windowNanos, profile.getRoundTripNanos(first.getConditions(), second.getConditions()))
+                + hostModel.extraRoundTripNanos();
     }
 
     /** Ends the worker threads. */
@@ -329,6 +344,21 @@ public final class SimulatedNetwork implements AutoCloseable {
         if (observer != null) {
             observer.onDelivery(sender, receiver, message);
         }
+    }
+
+    private NodeShard findOrAddShard(int groupIndex) {
+        int shardIndex = groupIndex % Engine.SHARD_COUNT;
+        if (shardIndex == shards.size()) {
+            shards.add(new NodeShard(engine.addShard()));
+        }
+        return shards.get(shardIndex);
+    }
+
+    private SharedCore findOrAddCore(int coreIndex) {
+        if (coreIndex == cores.size()) {
+            cores.add(new SharedCore(findOrAddShard(coreIndex), hostModel.packetCpuNanos(), nodeRandom));
+        }
+        return cores.get(coreIndex);
     }
 
     private boolean becomesSeed(Role role) {

@@ -31,6 +31,7 @@ public final class SimulatedNode {
 
     final SimulatedNetwork network;
     final NodeShard shard;
+    final @Nullable SharedCore core;
 
     private final int index;
     private final Member member;
@@ -51,12 +52,14 @@ public final class SimulatedNode {
     SimulatedNode(
             SimulatedNetwork network,
             NodeShard shard,
+            @Nullable SharedCore core,
             int index,
             Member member,
             NodeConditions conditions,
             SplittableRandom random) {
         this.network = network;
         this.shard = shard;
+        this.core = core;
         this.index = index;
         this.member = member;
         this.conditions = conditions;
@@ -98,6 +101,11 @@ public final class SimulatedNode {
     /** The timers of the current process. They run on the node's thread and end with the process. */
     public Scheduler getScheduler() {
         return getProcess();
+    }
+
+    /** Whether the current process would report that its event loop lags. */
+    public boolean isOverloaded() {
+        return getProcess().transport.isOverloaded();
     }
 
     /** The remote nodes of the open links. */

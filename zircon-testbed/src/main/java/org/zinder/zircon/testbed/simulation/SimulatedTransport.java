@@ -15,6 +15,7 @@ import org.zinder.zircon.testbed.impairment.NatKind;
 /** The socket of one node process: its open links, its NAT mappings and its downlink. */
 final class SimulatedTransport implements Transport {
     private final NodeProcess process;
+    private final @Nullable LinkSweep sweep;
     private final List<SimulatedLink> openLinks = new ArrayList<>();
     private final double downlinkNanosPerByte;
 
@@ -26,6 +27,7 @@ final class SimulatedTransport implements Transport {
 
     SimulatedTransport(NodeProcess process) {
         this.process = process;
+        this.sweep = process.core == null ? null : new LinkSweep(process, process.core);
         this.downlinkNanosPerByte = 1e9 / process.node.getConditions().downlinkBytesPerSecond();
     }
 
@@ -61,6 +63,11 @@ final class SimulatedTransport implements Transport {
     @Override
     public int getUplinkBytesPerSecond() {
         return (int) Math.min(Integer.MAX_VALUE, process.node.getConditions().uplinkBytesPerSecond());
+    }
+
+    @Override
+    public long getLagNanos() {
+        return sweep == null ? 0 : sweep.getLagNanos();
     }
 
     /** Whether a handshake from {@code dialer} passes the NAT and finds a listener. */

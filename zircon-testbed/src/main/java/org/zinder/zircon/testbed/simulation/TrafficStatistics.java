@@ -18,6 +18,7 @@ public final class TrafficStatistics {
     long linkedFetchCount;
     long untracedRequestCount;
     long repairBytes;
+    long cpuNanos;
 
     private final IdentityHashMap<Class<?>, Volume> volumeByType = new IdentityHashMap<>();
     private final long[] fetchCountByHopCount = new long[MAX_HOP_COUNT + 1];
@@ -28,6 +29,7 @@ public final class TrafficStatistics {
     public void add(TrafficStatistics other) {
         dialCount += other.dialCount;
         repairBytes += other.repairBytes;
+        cpuNanos += other.cpuNanos;
         recordRepairShare(other.maxRepairShare, other.maxRoutineRepairShare);
         tracedFetchCount += other.tracedFetchCount;
         linkedFetchCount += other.linkedFetchCount;
@@ -59,6 +61,11 @@ public final class TrafficStatistics {
     /** Uploaded repair traffic: copies and reconciliation, with packet headers and retransmissions. */
     public long getRepairBytes() {
         return repairBytes;
+    }
+
+    /** The work that was queued on shared cores. */
+    public long getCpuNanos() {
+        return cpuNanos;
     }
 
     /** The largest share of its uplink that any node spent on repair copies in an interval of 10 s. */

@@ -28,7 +28,7 @@ class SimulatedLinkTest {
             Link.KEEPALIVE_INTERVAL.plus(Link.SILENCE_TIMEOUT).plusSeconds(1);
     private static final Message CHUNK_MESSAGE = createChunkMessage(0);
 
-    private final SimulatedNetwork network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
+    private SimulatedNetwork network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
 
     @AfterEach
     void closeNetwork() {
@@ -196,6 +196,45 @@ class SimulatedLinkTest {
         network.runFor(Duration.ofMinutes(2));
 
         assertThat(fired).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void busyNeighborsOnSharedCoreDelayTimersAndShowAsOverload() {
+        network = new SimulatedNetwork(1, NetworkProfile.REFERENCE, new HostModel(1, 1_000_000, 0), 1);
+        Endpoint sender = createEndpoint(0, NatKind.NONE);
+        Endpoint receiver = createEndpoint(0, NatKind.NONE);
+        Endpoint idle = createEndpoint(0, NatKind.NONE);
+        sender.connect(receiver);
+        network.runFor(Duration.ofSeconds(10));
+        assertThat(idle.host.transport().isOverloaded()).isFalse();
+
+        IntStream.range(0, 1_000).forEach(id -> sender.link.send(new Message.Accepted(id), TrafficClass.CONTROL));
+        List<String> fired = new ArrayList<>();
+        idle.host.scheduler().schedule(0, () -> fired.add("timer"));
+        network.runFor(Duration.ofMillis(600));
+        assertThat(fired).isEmpty();
+        network.runFor(Duration.ofMillis(2_400));
+
+        assertThat(fired).hasSize(1);
+        assertThat(receiver.messages).hasSize(1_000);
+        assertThat(idle.host.transport().isOverloaded()).isTrue();
+        assertThat(receiver.link.getRoundTripNanos()).isGreaterThan(10 * ROUND_TRIP.toNanos());
+        network.runFor(Duration.ofSeconds(10));
+        assertThat(idle.host.transport().isOverloaded()).isFalse();
+    }
+
+    @Test
+    void backlogBeyondTheSilenceTimeoutClosesTheLink() {
+        network = new SimulatedNetwork(1, NetworkProfile.REFERENCE, new HostModel(1, 1_000_000, 0), 1);
+        Endpoint sender = createEndpoint(0, NatKind.NONE);
+        Endpoint receiver = createEndpoint(0, NatKind.NONE);
+        sender.connect(receiver);
+
+        IntStream.range(0, 10_000).forEach(id -> sender.link.send(new Message.Accepted(id), TrafficClass.CONTROL));
+        network.runFor(Duration.ofSeconds(30));
+
+        assertThat(sender.closed && receiver.closed).isTrue();
+        assertThat(receiver.messages).isEmpty();
     }
 
     private static Message createChunkMessage(int requestId) {

@@ -16,6 +16,8 @@ public record MinuteReport(
     /**
      * The state of the nodes. Replicas are counted at the start of the minute, and nodes and links at its end.
      *
+     * @param coreUtilization the work that the shared cores with running nodes got, over their time
+     * @param overloadedShare the nodes whose event loop lags
      * @param holderReadsPerSecond the chunks of a crowd that disks served
      * @param maxHolderReadsPerSecond the same for the busiest disk
      */
@@ -23,6 +25,8 @@ public record MinuteReport(
             int onlineNodeCount,
             double readyShare,
             double meanLinkCount,
+            @Nullable Double coreUtilization,
+            double overloadedShare,
             double messagesPerSecond,
             double repairBytesPerNodeSecond,
             double maxRepairShare,

@@ -22,9 +22,13 @@ public final class ReportText {
 
     public static String formatProgress(MinuteReport minute) {
         MinuteReport.Network network = minute.network();
+        String cpu = network.coreUtilization() == null
+                ? ""
+                : ", CPU " + formatShare(network.coreUtilization()) + ", overloaded "
+                        + formatShare(network.overloadedShare());
         return String.format(
                 Locale.ROOT,
-                "minute %d: %d nodes (%.1f%% ready, %.0f links), p99 chunk %s document %s, %.2f hops, repair %.0f kB/s, lowest replica count %d",
+                "minute %d: %d nodes (%.1f%% ready, %.0f links), p99 chunk %s document %s, %.2f hops, repair %.0f kB/s, lowest replica count %d%s",
                 minute.minute(),
                 network.onlineNodeCount(),
                 100 * network.readyShare(),
@@ -33,7 +37,8 @@ public final class ReportText {
                 formatMillis(minute.documentP99Millis()),
                 network.meanHopCount(),
                 network.repairBytesPerNodeSecond() / 1000,
-                network.lowestReplicaCount());
+                network.lowestReplicaCount(),
+                cpu);
     }
 
     private void appendSummary(SimulationReport report) {

@@ -62,7 +62,11 @@ public record SimulationReport(
             String churn,
             double fetchesPerSecond,
             String repairPolicy,
-            long pathCacheBytes) {}
+            long pathCacheBytes,
+            String loadMix,
+            int sharedCoreCount,
+            long packetCpuNanos,
+            long extraRoundTripNanos) {}
 
     /** Totals over all nodes. */
     public record Traffic(

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.testbed.simulation.HostModel;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -69,12 +70,23 @@ final class FaultSchedule {
 
     private void applyFault() {
         switch (options.scenario().fault) {
-            case CRASH_AT_ONCE -> drawFifth(false).forEach(population::destroyNode);
+            case CRASH_AT_ONCE -> drawCrashingFifth().forEach(population::destroyNode);
             case PARTITION_BY_SITE -> network.partition(drawFifth(true), PartitionDirection.BOTH);
             case PARTITION_RANDOM -> network.partition(drawFifth(false), PartitionDirection.BOTH);
             case PARTITION_ONE_WAY -> network.partition(drawFifth(true), PartitionDirection.INBOUND);
             case NONE, CRASH_GRADUALLY -> {}
         }
+    }
+
+    /** In a cluster whole machines fail, so the surviving cores keep all their nodes. */
+    private List<SimulatedNode> drawCrashingFifth() {
+        HostModel hosts = options.hostModel();
+        if (hosts.sharedCoreCount() < 5) {
+            return drawFifth(false);
+        }
+        return network.getRunningNodes().stream()
+                .filter(node -> hosts.getCoreIndex(node.getIndex()) % 5 == 4)
+                .toList();
     }
 
     /** By site, the fifth is one whole site and most of the next. */

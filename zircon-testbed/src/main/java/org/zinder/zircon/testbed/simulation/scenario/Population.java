@@ -60,7 +60,7 @@ final class Population {
     void preloadDisks(Archive archive) {
         List<SimulatedNode> ringNodes =
                 network.getNodes().stream().filter(Population::canJoinRing).toList();
-        if (options.churn() == ChurnModel.RETURNING) {
+        if (options.churn() == ChurnModel.RETURNING && options.loadMix() == LoadMix.ARCHIVE) {
             new DiskHistory(archive, network.getReplicaCount())
                     .preloadDisks(ringNodes, initialSessions, options.churn(), random);
         } else {

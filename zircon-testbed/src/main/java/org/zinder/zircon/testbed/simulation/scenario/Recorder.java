@@ -88,6 +88,11 @@ final class Recorder {
                         .mapToInt(status -> status.links().total())
                         .average()
                         .orElse(0),
+                computeCoreUtilization(minuteTraffic),
+                (double) network.getRunningNodes().stream()
+                                .filter(SimulatedNode::isOverloaded)
+                                .count()
+                        / onlineCount,
                 (double) sumValues(minuteTraffic.getMessageCountByType()) / MINUTE_SECONDS,
                 (double) minuteTraffic.getRepairBytes() / onlineCount / MINUTE_SECONDS,
                 minuteTraffic.getMaxRepairShare(),
@@ -175,7 +180,22 @@ final class Recorder {
                 options.churn().toString(),
                 options.fetchesPerSecond(),
                 settings.repairPolicy().name().toLowerCase(Locale.ROOT),
-                settings.pathCacheBytes());
+                settings.pathCacheBytes(),
+                options.loadMix().toString(),
+                options.hostModel().sharedCoreCount(),
+                options.hostModel().packetCpuNanos(),
+                options.hostModel().extraRoundTripNanos());
+    }
+
+    private @Nullable Double computeCoreUtilization(TrafficStatistics minuteTraffic) {
+        if (!options.hostModel().sharesCores()) {
+            return null;
+        }
+        long coreCount = network.getRunningNodes().stream()
+                .mapToInt(node -> options.hostModel().getCoreIndex(node.getIndex()))
+                .distinct()
+                .count();
+        return minuteTraffic.getCpuNanos() / 1e9 / MINUTE_SECONDS / coreCount;
     }
 
     private MinuteReport createMinuteReport(int minute) {

@@ -2,9 +2,11 @@ package org.zinder.zircon.testbed.simulation.scenario;
 
 import java.util.Locale;
 
-/** The rows of a report's latency table. Content is cold unless the name says that it is hot. */
+/** The rows of a report's latency table. Content is cold unless the name says that it is hot or popular. */
 enum RequestKind {
     CHUNK,
+    /** A chunk of a small set, drawn with Zipf exponent 1. */
+    POPULAR_CHUNK,
     ABSENT_KEY,
     /** A 7 MB file, from the request of its root to the last needed chunk. */
     DOCUMENT,

@@ -21,8 +21,11 @@ public final class Simulation implements AutoCloseable {
     public Simulation(SimulationOptions options, Consumer<String> progressListener) {
         this.options = options;
         this.progressListener = progressListener;
-        this.network = new SimulatedNetwork(options.seed(), options.profile(), options.threadCount());
-        network.setChunkCostFunction(Archive::getCostBytes);
+        this.network =
+                new SimulatedNetwork(options.seed(), options.profile(), options.hostModel(), options.threadCount());
+        if (options.loadMix() == LoadMix.ARCHIVE) {
+            network.setChunkCostFunction(Archive::getCostBytes);
+        }
         network.setSettingsOperator(options.settingsOperator());
         this.archive = new Archive(options.nodeCount(), network.getRandom().split());
         this.population = new Population(network, options);
@@ -34,10 +37,15 @@ public final class Simulation implements AutoCloseable {
 
     /** Runs the scenario. Call it once. */
     public SimulationReport run() {
-        population.preloadDisks(archive);
+        if (options.loadMix() == LoadMix.ARCHIVE) {
+            population.preloadDisks(archive);
+        }
         progressListener.accept("starting " + options.nodeCount() + " nodes");
         population.startInitialNodes();
         network.runFor(MIN_JOIN_TIME);
+        if (options.loadMix() == LoadMix.BENCH) {
+            population.preloadDisks(archive);
+        }
         population.startChurn();
         for (long second = 0; second < options.warmUp().toSeconds(); second++) {
             if (second % 60 == 0) {

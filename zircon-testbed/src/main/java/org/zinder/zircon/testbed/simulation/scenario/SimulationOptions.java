@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.HostModel;
 
 /**
  * The parameters of a run. All but {@code threadCount} determine its result.
@@ -23,6 +24,8 @@ public record SimulationOptions(
         ChurnModel churn,
         double fetchesPerSecond,
         UnaryOperator<NodeSettings> settingsOperator,
+        LoadMix loadMix,
+        HostModel hostModel,
         int threadCount) {
     /** The archive, the inserts, the crowd and the default load are in proportion to this size. */
     public static final int TARGET_NODE_COUNT = 40_000;
@@ -49,6 +52,33 @@ public record SimulationOptions(
             throw new IllegalArgumentException(
                     "the load must be between 0 and 10000000 fetches a second, got " + fetchesPerSecond);
         }
+    }
+
+    /** Options for volunteers' own computers with the full archive. */
+    public SimulationOptions(
+            Scenario scenario,
+            int nodeCount,
+            Duration duration,
+            Duration warmUp,
+            long seed,
+            NetworkProfile profile,
+            ChurnModel churn,
+            double fetchesPerSecond,
+            UnaryOperator<NodeSettings> settingsOperator,
+            int threadCount) {
+        this(
+                scenario,
+                nodeCount,
+                duration,
+                warmUp,
+                seed,
+                profile,
+                churn,
+                fetchesPerSecond,
+                settingsOperator,
+                LoadMix.ARCHIVE,
+                HostModel.DEDICATED,
+                threadCount);
     }
 
     /** The peak load, scaled to {@code nodeCount}. */

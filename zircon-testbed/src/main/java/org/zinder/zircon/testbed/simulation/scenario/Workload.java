@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.file.Stripe;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.testbed.bench.ZipfSampler;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -23,6 +24,7 @@ final class Workload {
     private static final int DOCUMENT_CHUNK_COUNT = 1 + (int) Stripe.getChunkCount(Download.DOCUMENT_DATA_COUNT);
     private static final double DOCUMENT_INSERTS_PER_SECOND = 200 / 3600.0;
     private static final double CHUNK_INSERTS_PER_FETCH = 1 / 2000.0;
+    private static final int POPULAR_CHUNK_COUNT = 7_500;
     private static final long SLOW_DOWNLINK_BYTES_PER_SECOND = 1_250_000;
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long READ_BACK_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -35,6 +37,7 @@ final class Workload {
     private final Archive archive;
     private final SplittableRandom random;
     private final long hotContentSeed;
+    private final ZipfSampler popularRanks;
     private final Map<RequestKind, Double> requestsPerSecond = new EnumMap<>(RequestKind.class);
     private final List<UserRequest> pendingRequests = new ArrayList<>();
     private final Queue<ReadBack> readBacks = new ArrayDeque<>();
@@ -45,14 +48,28 @@ final class Workload {
         this.archive = archive;
         this.random = network.getRandom().split();
         this.hotContentSeed = random.nextLong();
-        double load = options.fetchesPerSecond();
+        this.popularRanks = new ZipfSampler((int) (POPULAR_CHUNK_COUNT * options.getScale()));
+        switch (options.loadMix()) {
+            case ARCHIVE -> setArchiveRates(options.fetchesPerSecond());
+            case BENCH -> setBenchRates(options.fetchesPerSecond());
+        }
+        setRate(RequestKind.DOCUMENT_INSERT, DOCUMENT_INSERTS_PER_SECOND * options.getScale());
+    }
+
+    private void setBenchRates(double load) {
+        setRate(RequestKind.CHUNK, 0.04 * load);
+        setRate(RequestKind.POPULAR_CHUNK, 0.76 * load);
+        setRate(RequestKind.DOCUMENT, 0.2 * load / DOCUMENT_CHUNK_COUNT);
+        setRate(RequestKind.CHUNK_INSERT, 3 * CHUNK_INSERTS_PER_FETCH * load);
+    }
+
+    private void setArchiveRates(double load) {
         setRate(RequestKind.CHUNK, 0.1 * load);
         setRate(RequestKind.ABSENT_KEY, 0.0025 * load);
         setRate(RequestKind.DOCUMENT, 0.7875 * load / DOCUMENT_CHUNK_COUNT);
         setRate(RequestKind.VIDEO, 0.1 * load / Download.VIDEO_LAYOUT.getBlockCount(0));
         setRate(RequestKind.SEEK, 0.01 * load / (1 + Download.MEGABYTE_CHUNK_COUNT));
         setRate(RequestKind.CHUNK_INSERT, CHUNK_INSERTS_PER_FETCH * load);
-        setRate(RequestKind.DOCUMENT_INSERT, DOCUMENT_INSERTS_PER_SECOND * options.getScale());
     }
 
     void setRate(RequestKind kind, double perSecond) {
@@ -116,6 +133,10 @@ final class Workload {
         Supplier<ChunkKey> coldKeys = () -> archive.drawColdKey(coldRandom);
         return switch (kind) {
             case CHUNK -> request -> fetchChunk(request, coldKeys.get());
+            case POPULAR_CHUNK -> {
+                ChunkKey key = archive.drawHotKey(new SplittableRandom(hotContentSeed + popularRanks.drawRank(random)));
+                yield request -> fetchChunk(request, key);
+            }
             case ABSENT_KEY -> request -> fetchChunk(request, Archive.drawAbsentKey(coldRandom));
             case DOCUMENT -> request -> new Download(request, coldKeys).fetchDocument();
             case VIDEO -> request -> new Download(request, coldKeys).fetchVideo();

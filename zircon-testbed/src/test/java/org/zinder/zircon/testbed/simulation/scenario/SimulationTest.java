@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.testbed.audit.ColorRuleRemover;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.HostModel;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
 
@@ -23,6 +24,16 @@ class SimulationTest {
         assertThat(runMixedWithChurn(1, 1)).isEqualTo(first);
         assertThat(runMixedWithChurn(1, 3)).isEqualTo(first);
         assertThat(runMixedWithChurn(2, 1).traffic()).isNotEqualTo(first.traffic());
+    }
+
+    @Test
+    void sharedCoresGiveEqualReportsAtAnyThreadCountAndFailWithAllTheirNodes() {
+        SimulationReport report = runOnSharedCores(1);
+
+        assertThat(report.minutes().getFirst().network().onlineNodeCount()).isEqualTo(40);
+        assertThat(report.minutes().getFirst().network().coreUtilization()).isPositive();
+        assertThat(report.latencies()).containsKey("popular-chunk");
+        assertThat(runOnSharedCores(3)).isEqualTo(report);
     }
 
     @ParameterizedTest
@@ -84,6 +95,24 @@ class SimulationTest {
                         ChurnModel.RETURNING,
                         40,
                         UnaryOperator.identity(),
+                        threadCount),
+                _ -> {});
+    }
+
+    private static SimulationReport runOnSharedCores(int threadCount) {
+        return runSimulation(
+                new SimulationOptions(
+                        Scenario.FIFTH_AT_ONCE,
+                        50,
+                        Duration.ofMinutes(1),
+                        Duration.ZERO,
+                        1,
+                        NetworkProfile.REFERENCE,
+                        ChurnModel.NONE,
+                        40,
+                        UnaryOperator.identity(),
+                        LoadMix.BENCH,
+                        new HostModel(5, HostModel.DEFAULT_PACKET_CPU_NANOS, 8_700_000),
                         threadCount),
                 _ -> {});
     }

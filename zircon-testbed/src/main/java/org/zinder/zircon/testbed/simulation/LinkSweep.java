@@ -1,0 +1,47 @@
+package org.zinder.zircon.testbed.simulation;
+
+import java.util.concurrent.TimeUnit;
+import org.zinder.zircon.core.host.Link;
+
+/**
+ * The real transport's periodic pass over its links, for a node on a {@link SharedCore}. It charges the keepalives, and
+ * measures the event loop's lag by its own lateness.
+ */
+final class LinkSweep {
+    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final double LAG_DECAY_PER_SWEEP = 0.8;
+
+    /** The cost of an idle link end in each keepalive interval, in packets. */
+    private static final double PACKETS_PER_KEEPALIVE = 4.5;
+
+    private static final double PACKETS_PER_LINK =
+            PACKETS_PER_KEEPALIVE * INTERVAL_NANOS / Link.KEEPALIVE_INTERVAL.toNanos();
+
+    private final NodeProcess process;
+    private final SharedCore core;
+    private long dueNanos;
+    private long lagNanos;
+
+    LinkSweep(NodeProcess process, SharedCore core) {
+        this.process = process;
+        this.core = core;
+        scheduleSweep(process.networkRandom.nextLong(INTERVAL_NANOS));
+    }
+
+    /** How late the recent sweeps ran at worst. */
+    long getLagNanos() {
+        return lagNanos;
+    }
+
+    private void scheduleSweep(long delayNanos) {
+        dueNanos = process.getNanoTime() + delayNanos;
+        process.schedule(delayNanos, this::sweep);
+    }
+
+    private void sweep() {
+        long latenessNanos = Math.min(process.getNanoTime() - dueNanos, INTERVAL_NANOS);
+        lagNanos = Math.max(latenessNanos, (long) (lagNanos * LAG_DECAY_PER_SWEEP));
+        core.addWork(PACKETS_PER_LINK * process.transport.getOpenLinks().size());
+        scheduleSweep(INTERVAL_NANOS);
+    }
+}
