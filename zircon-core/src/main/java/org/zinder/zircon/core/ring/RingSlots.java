@@ -6,11 +6,20 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
 
 /** Selects the nearest nodes of each color on each side of a location. */
 public final class RingSlots {
+    /** The outermost slot is 16 nodes away on average, over 32 in 4% of cases, and over this in 1 of 10^10. */
+    private static final int MAX_REACH_NODES = 128;
+
     private RingSlots() {}
+
+    /** Whether nodes at two locations may be ring neighbors, in either direction, among {@code networkSize} nodes. */
+    static boolean isWithinReach(long first, long second, int networkSize) {
+        return Locations.getDistance(first, second) / Locations.RING_SIZE * networkSize < MAX_REACH_NODES;
+    }
 
     /** Returns the members of {@code nodes} that occupy a slot, in clockwise order from {@code origin}. */
     public static <T> List<T> selectNearest(

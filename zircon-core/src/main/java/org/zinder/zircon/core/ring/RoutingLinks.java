@@ -92,12 +92,12 @@ final class RoutingLinks {
         }
     }
 
-    /** Nearby nodes are exempt: they may have this node as a ring neighbor before it sees them as one. */
+    /** Nearby nodes are exempt: one that has this node as a ring neighbor would dial again forever, and never sync. */
     private boolean exceedsInboundLimits(Peer inbound) {
-        int octave = getOctave(inbound.getMember().getLocation());
-        if (Math.scalb(0.5, -octave) * networkSize.getAsInt() < 4 * RING_REACH_NODES) {
+        if (RingSlots.isWithinReach(peers.getSelf().getLocation(), inbound.getLocation(), networkSize.getAsInt())) {
             return false;
         }
+        int octave = getOctave(inbound.getLocation());
         RoutingTable table = peers.getRoutingTable();
         int total = 0;
         int inOctave = 0;
