@@ -25,6 +25,8 @@ public final class Dialer {
     /** Optional links leave this part of the budget to ring links, guards and tunnels. */
     private static final int RESERVED_DIALS = 80;
 
+    /** Reachability tests for others may use more than optional links, which take every token while a node joins. */
+    private static final int DIAL_BACK_RESERVED_DIALS = 48;
     /** Tunnels, which any member can open through this node, leave this part to ring links and guards. */
     private static final int ESSENTIAL_DIALS = 32;
 
@@ -55,6 +57,10 @@ public final class Dialer {
 
     public boolean hasOptionalBudget() {
         return budget.getTokens() > RESERVED_DIALS;
+    }
+
+    public boolean hasDialBackBudget() {
+        return budget.getTokens() > DIAL_BACK_RESERVED_DIALS;
     }
 
     public boolean hasTunnelBudget() {

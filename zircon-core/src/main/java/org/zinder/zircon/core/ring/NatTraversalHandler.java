@@ -44,7 +44,7 @@ final class NatTraversalHandler {
 
     /** The answer does not depend on whether {@code subject} is linked, or any member could list this node's guards. */
     private void dialBack(Contact subject, Consumer<Answer> callback) {
-        if (!dialer.hasOptionalBudget()) {
+        if (!dialer.hasDialBackBudget()) {
             callback.accept(FetchResult.RETRY_LATER);
         } else {
             dialer.dial(subject.address(), peer -> callback.accept(new Answer.Outcome(peer != null)));

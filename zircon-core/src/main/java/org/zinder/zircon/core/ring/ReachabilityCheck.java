@@ -29,6 +29,8 @@ final class ReachabilityCheck {
     private static final Duration RECHECK_INTERVAL = Duration.ofHours(1);
     private static final Duration UNREACHABLE_RECHECK_INTERVAL = Duration.ofMinutes(10);
 
+    /** A node is not ready until its first result, so it retries sooner than for a recheck. */
+    private static final Duration MAX_JOIN_RETRY_DELAY = Duration.ofSeconds(8);
     /** Rounds without a tester after which a node assumes that it is reachable. */
     private static final int MAX_UNTESTED_ROUNDS = 3;
 
@@ -40,9 +42,13 @@ final class ReachabilityCheck {
     private final Consumer<Contact> ownContactListener;
     private final Alarm alarm;
     private final Backoff backoff;
+    private final Backoff joinBackoff;
 
     private @Nullable InetSocketAddress verifiedAddress;
     private @Nullable Reachability unconfirmedResult;
+    /** It stays at the hole punch after an inconclusive round, so that the failed direct dial is not repeated. */
+    private Reachability nextTest = Reachability.DIRECT;
+
     private int untestedRoundCount;
     private boolean addressChanged;
     private boolean running;
@@ -63,6 +69,7 @@ final class ReachabilityCheck {
         this.changeListener = changeListener;
         this.alarm = new Alarm(host.scheduler(), this::startRound);
         this.backoff = new Backoff(Duration.ofMillis(400), Duration.ofMinutes(1), host.random());
+        this.joinBackoff = new Backoff(Duration.ofMillis(400), MAX_JOIN_RETRY_DELAY, host.random());
     }
 
     /** Whether this node is a reader, or a volunteer that a test has found unreachable. */
@@ -87,6 +94,7 @@ final class ReachabilityCheck {
             alarm.runWithin(0);
         } else if (hasOtherAddress(peer) && hasAddressChanged()) {
             addressChanged = true;
+            nextTest = Reachability.DIRECT;
             backoff.reset();
             alarm.runWithin(backoff.nextDelay());
         }
@@ -119,7 +127,7 @@ final class ReachabilityCheck {
     private void startRound() {
         if (!running) {
             running = true;
-            findTester(tester -> test(tester, Reachability.DIRECT));
+            findTester(tester -> test(tester, nextTest));
         }
     }
 
@@ -140,14 +148,14 @@ final class ReachabilityCheck {
                     && verifiedAddress == null) {
                 setReachability(Reachability.DIRECT);
             }
-            finishRound(backoff.nextDelay());
+            finishInconclusiveRound();
         });
     }
 
     private void test(Contact tester, Reachability tested) {
         Contact own = peers.findOwnContact();
         if (own == null) {
-            finishRound(backoff.nextDelay());
+            finishInconclusiveRound();
             return;
         }
         if (!hasSameAddressFamily(own, tester)) {
@@ -160,14 +168,15 @@ final class ReachabilityCheck {
         }
         router.route(new Operation.DialBack(tester.id(), own), answer -> {
             if (tested == Reachability.DIRECT && dialer.hasRecentlyContacted(tester.address())) {
-                finishRound(backoff.nextDelay());
+                finishInconclusiveRound();
             } else if (answer.equals(new Answer.Outcome(true))
                     && peers.findPeer(tester.id()) instanceof Peer peer
                     && !peer.isOutbound()) {
                 conclude(tested, own.address());
             } else if (!answer.equals(new Answer.Outcome(false))) {
-                finishRound(backoff.nextDelay());
+                finishInconclusiveRound();
             } else if (tested == Reachability.DIRECT) {
+                nextTest = Reachability.HOLE_PUNCH;
                 findTester(secondTester -> test(secondTester, Reachability.HOLE_PUNCH));
             } else {
                 conclude(Reachability.NONE, own.address());
@@ -192,8 +201,14 @@ final class ReachabilityCheck {
         unconfirmedResult = confirmed ? null : result;
         verifiedAddress = address;
         addressChanged = false;
+        nextTest = Reachability.DIRECT;
         Duration interval = result == Reachability.NONE ? UNREACHABLE_RECHECK_INTERVAL : RECHECK_INTERVAL;
         finishRound(confirmed ? Alarm.addJitter(interval, host.random()) : backoff.nextDelay());
+    }
+
+    private void finishInconclusiveRound() {
+        boolean joining = verifiedAddress == null && !peers.isOnRing();
+        finishRound((joining && !host.transport().isOverloaded() ? joinBackoff : backoff).nextDelay());
     }
 
     private void finishRound(Duration nextRoundDelay) {

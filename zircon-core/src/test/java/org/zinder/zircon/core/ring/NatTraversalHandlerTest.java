@@ -41,6 +41,16 @@ class NatTraversalHandlerTest {
                 .isEqualTo(requestDialBack(unlinked.id(), unlinked.address()));
     }
 
+    @Test
+    void dialBackIsServedWhileOptionalLinksTakeTheirWholeBudget() {
+        Contact subject = fixture.addRemoteNode(Color.RED);
+        while (fixture.dialer.hasOptionalBudget()) {
+            fixture.dialer.dial(LinkFixture.createAddress(9999), _ -> {});
+        }
+
+        assertThat(requestDialBack(subject.id(), subject.address()).answer()).isEqualTo(new Answer.Outcome(true));
+    }
+
     private TimedAnswer requestDialBack(NodeId id, InetSocketAddress address) {
         List<TimedAnswer> answers = new ArrayList<>();
         long startNanos = fixture.scheduler.getNanoTime();
