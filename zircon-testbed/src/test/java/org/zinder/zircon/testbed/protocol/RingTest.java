@@ -6,9 +6,17 @@ import static org.zinder.zircon.testbed.protocol.Networks.getStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -47,6 +55,41 @@ class RingTest {
             network.getRunningNodes().forEach(SimulatedNode::restart);
             network.runFor(Duration.ofSeconds(60));
             assertRingIsComplete(network.getRunningNodes());
+        }
+    }
+
+    @Test
+    void nodesThatHaveBeenConnectedRecoverWithoutSeedsOrGuards() {
+        try (SimulatedNetwork network = Networks.startNetwork(5, NetworkProfile.MIXED, 150)) {
+            ChunkKey key = Networks.saveChunks(network, network.getNodes().getLast(), 1)
+                    .getFirst();
+            List<SimulatedNode> joiners = List.of(
+                    network.addNode(Role.READER),
+                    network.addNode(Role.READER),
+                    network.addNode(Role.VOLUNTEER),
+                    network.addNode(Role.VOLUNTEER));
+            network.runFor(Duration.ofSeconds(10));
+            List<SimulatedNode> restarted = List.of(joiners.get(0), joiners.get(2));
+            restarted.forEach(SimulatedNode::crash);
+            network.partition(joiners, PartitionDirection.BOTH);
+            Set<NodeId> guardIds = joiners.stream()
+                    .flatMap(node -> Objects.requireNonNull(node.getStateStore().load()).guards().stream())
+                    .map(Contact::id)
+                    .collect(Collectors.toSet());
+            network.getRunningNodes().stream()
+                    .filter(node -> !joiners.contains(node))
+                    .filter(node -> node.getIndex() < SimulatedNetwork.SEED_COUNT
+                            || guardIds.contains(node.getMember().id()))
+                    .forEach(SimulatedNode::crash);
+            network.runFor(Duration.ofMinutes(3));
+
+            network.heal();
+            restarted.forEach(SimulatedNode::start);
+            network.runUntil(
+                    () -> joiners.stream().allMatch(node -> getStatus(node).ready()), Networks.JOIN_TIMEOUT);
+
+            assertThat(joiners).allMatch(node -> getStatus(node).ready());
+            assertThat(joiners).allMatch(node -> network.fetch(node, key) instanceof FetchResult.Found);
         }
     }
 

@@ -28,6 +28,9 @@ final class Population {
     /** Seeds have a public address and do not churn, but a fault hits them like any node. */
     private static final int NODES_PER_SEED = 400;
 
+    /** A real invite lists all seeds of its network, up to this many. */
+    private static final int MAX_SEEDS_PER_INVITE = 64;
+
     /** A user's first request comes this long after the start of the node, whether or not it is ready. */
     private static final long MIN_READER_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -78,7 +81,7 @@ final class Population {
         // Thousands of nodes join each second, which would swamp the seeds, so each enters through earlier nodes.
         List<SimulatedNode> publicNodes = new ArrayList<>();
         for (SimulatedNode node : initialNodes) {
-            assignSeeds(node, publicNodes.subList(0, publicNodes.size() / 2));
+            assignSeeds(node, publicNodes.subList(0, publicNodes.size() / 2), SimulatedNetwork.SEED_COUNT);
             if (node.getConditions().natKind() == NatKind.NONE) {
                 publicNodes.add(node);
             }
@@ -140,18 +143,18 @@ final class Population {
         return node.getConditions().natKind() != NatKind.SYMMETRIC;
     }
 
-    private void assignSeeds(SimulatedNode node, List<SimulatedNode> candidates) {
-        if (candidates.size() >= SimulatedNetwork.SEED_COUNT) {
+    private void assignSeeds(SimulatedNode node, List<SimulatedNode> candidates, int count) {
+        if (candidates.size() >= count) {
             node.setSeeds(random.ints(0, candidates.size())
                     .distinct()
-                    .limit(SimulatedNetwork.SEED_COUNT)
+                    .limit(count)
                     .mapToObj(candidates::get)
                     .toList());
         }
     }
 
     private void startSession(SimulatedNode node) {
-        assignSeeds(node, initialNodes.subList(0, seedCount));
+        assignSeeds(node, initialNodes.subList(0, seedCount), Math.min(seedCount, MAX_SEEDS_PER_INVITE));
         node.start();
         onlineCount++;
         addTransition(node, options.churn().drawSessionSeconds(random), false);
