@@ -180,6 +180,11 @@ public final class ProtocolNode {
         }
 
         @Override
+        public boolean shouldCoordinateInsert(ChunkKey key) {
+            return storage.shouldCoordinateInsert(key);
+        }
+
+        @Override
         public void execute(Operation operation, ColorSet allowedColors, Consumer<Answer> callback) {
             switch (operation) {
                 case Operation.OnChunk onChunk -> storage.coordinate(onChunk, allowedColors, callback);

@@ -48,6 +48,11 @@ public final class Placement {
         return replicaSet;
     }
 
+    /** Whether no node beyond the view can belong to the replica set. */
+    public boolean isReplicaSetVisible() {
+        return view.getVisibleColors(location, replicaSet).equals(ColorSet.ALL);
+    }
+
     /**
      * The nodes that need a copy so that each color has k/4 and all together have k. The closest come first, and other
      * colors fill in for one that is short of nodes. Copies outside the neighborhood or their node's range do not count.

@@ -6,19 +6,17 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 
 /** Draws contacts at random, weighted by uplink. */
 public final class ContactSampler {
-    /** A higher claim earns no more weight, so a node that lies about its uplink cannot attract links or tunnels. */
-    private static final double MAX_CREDITED_BYTES_PER_SECOND = 2_500_000;
-
     private ContactSampler() {}
 
     /** An advertised uplink as a share of the highest credited one, from 0.01 to 1. */
     public static double getUplinkShare(int uplinkBytesPerSecond) {
-        return Math.clamp(uplinkBytesPerSecond / MAX_CREDITED_BYTES_PER_SECOND, 0.01, 1);
+        return Math.clamp((double) uplinkBytesPerSecond / Uplinks.MAX_CREDITED_BYTES_PER_SECOND, 0.01, 1);
     }
 
     /** Returns up to {@code count} distinct contacts. The weight is quadratic, so slow nodes are seldom drawn. */

@@ -5,6 +5,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.RoutingTable;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Color;
@@ -46,6 +47,7 @@ final class NextHopSelector {
         int right = table.findSuccessorIndex(target);
         int left = (right + size - 1) % size;
         Peer best = null;
+        Peer coordinator = null;
         double bestNanos = Double.MAX_VALUE;
         for (int visited = 0, candidates = 0; visited < size && candidates < CANDIDATE_COUNT; visited++) {
             long leftDistance = Locations.getDistance(table.getLocation(left), target);
@@ -68,17 +70,26 @@ final class NextHopSelector {
             if (distance == 0 && operation instanceof Operation.Lookup) {
                 continue; // A node that looks up its own location needs the answer of another.
             }
-            if (!(operation instanceof Operation.Fetch) && nodesAway < RING_REACH_NODES) {
-                return peer; // Only a fetch can end before the closest node.
-            }
             candidates++;
+            if (!(operation instanceof Operation.Fetch) && nodesAway < RING_REACH_NODES) {
+                // Only a fetch can end before the closest node, or an insert at a faster member of the replica set.
+                if (coordinator == null
+                        || Uplinks.isMuchSlower(
+                                coordinator.getUplinkBytesPerSecond(), peer.getUplinkBytesPerSecond())) {
+                    coordinator = peer;
+                }
+                if (!(operation instanceof Operation.Insert) || candidates >= replicasPerColor) {
+                    break;
+                }
+                continue;
+            }
             double nanos = estimateHopNanos(peer) + remainingNanos;
             if (nanos < bestNanos) {
                 best = peer;
                 bestNanos = nanos;
             }
         }
-        return best;
+        return coordinator != null ? coordinator : best;
     }
 
     /** Each open request to the peer stands for one chunk that its uplink sends before ours. */

@@ -130,6 +130,9 @@ public final class Router {
         };
         if (route.operation() instanceof Operation.Fetch(ChunkKey key)) {
             serveFetch(key, route, callback);
+        } else if (route.operation() instanceof Operation.Insert insert
+                && destination.shouldCoordinateInsert(insert.key())) {
+            destination.execute(insert, route.allowedColors(), callback);
         } else {
             forwardCloser(route, callback);
         }

@@ -11,6 +11,7 @@ import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.link.Responder;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
@@ -20,6 +21,7 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
@@ -40,6 +42,8 @@ public final class Storage {
 
     /** More are refused at once. */
     private static final int MAX_WAITING_INSERTS = 48;
+    /** Behind more copies than the uplink sends in this time, a retry through another color is faster than waiting. */
+    private static final int MAX_INSERT_BACKLOG_SECONDS = 3;
 
     private final Host host;
     private final Counters counters;
@@ -78,6 +82,25 @@ public final class Storage {
         } else {
             callback.accept(null);
         }
+    }
+
+    /**
+     * A coordinator uploads k - 1 copies, so this node takes that role from closer nodes of its color that are all much
+     * slower. It must see the whole replica set.
+     */
+    public boolean shouldCoordinateInsert(ChunkKey key) {
+        NeighborView view = views.getView();
+        long location = key.getLocation();
+        long ownDistance = Locations.getDistance(view.getSelf().getLocation(), location);
+        int ownUplink = host.transport().getUplinkBytesPerSecond();
+        long closer = view.getOwnColorNodes()
+                & view.selectNodes(
+                        neighbor -> Locations.getDistance(neighbor.getMember().getLocation(), location) < ownDistance);
+        long slower = view.selectNodes(neighbor -> Uplinks.isMuchSlower(neighbor.getUplinkBytesPerSecond(), ownUplink));
+        return closer != 0
+                && (closer & ~slower) == 0
+                && isResponsibleFor(key)
+                && view.getPlacement(location).isReplicaSetVisible();
     }
 
     /**
@@ -131,6 +154,7 @@ public final class Storage {
     private void insertChunk(StampedChunk stampedChunk, Consumer<Answer> callback) {
         ChunkKey key = stampedChunk.getKey();
         if (waitingInserts.size() >= MAX_WAITING_INSERTS
+                || estimateInsertBacklogSeconds() > MAX_INSERT_BACKLOG_SECONDS
                 || !isResponsibleFor(key)
                 || !handler.verifyStamp(stampedChunk)) {
             callback.accept(FetchResult.RETRY_LATER);
@@ -138,6 +162,13 @@ public final class Storage {
         }
         waitingInserts.addLast(() -> startInsert(stampedChunk, callback));
         startWaitingInserts();
+    }
+
+    private double estimateInsertBacklogSeconds() {
+        double bytesPerInsert = (views.getView().getReplicaCount() - 1.0) * Chunk.SIZE_BYTES;
+        return (openInsertCount + waitingInserts.size())
+                * bytesPerInsert
+                / Math.max(1, host.transport().getUplinkBytesPerSecond());
     }
 
     private void startWaitingInserts() {
