@@ -1,0 +1,40 @@
+# Reviews of checks
+
+A check that its author replaces or relaxes gets a review by a model that did not write it, which tries to get planted
+violations past it. The verdicts on the message fuzzer and the senseless-peer test are in [fuzzing.md](fuzzing.md).
+
+## The simulator's check of `unlinkable` (1207eff)
+
+Accepted. The table gives linked fetches, with 32 nodes, 40 cold fetches and seed 1. Each leak goes to all of the
+sender's peers. The count is of sealed requests, so a fetch that is sent again counts again.
+
+| Planted leak | Old check | New check |
+|---|---|---|
+| None | 0 | 0 |
+| A hop probes the request's key | 40 | 40 |
+| A hop probes the key of the chunk in the answer | 0 | 40 |
+| A hop pulls that key | 0 | 40 |
+| A hop stores that chunk | 0 | 80 |
+| A hop routes a lookup of the key's location | 0 | 0 |
+| The reader probes the key itself | 0 | 0 |
+| The reader routes a count of the key itself | 2 | 0 |
+
+My first plants were in `FetchCoordinator` and were never reported. At 32 nodes the last hop nearly always holds the
+chunk, so that class probably did not run. A plant needs a positive control too.
+
+## The benchmark and the history checker
+
+Read for checks that cannot fail and for miscounts. Percentiles are nearest-rank, failures rank above every latency,
+and latency starts at the scheduled time. One gap: a node whose process died by itself left the client pool like one
+that the run had crashed, so it showed in no figure. The report now warns of it. The history checker keeps sending to
+such a node, and reports the unanswered requests.
+
+## The manual, followed literally
+
+The demo, the recipe for 16 nodes, the `curl` examples, the Java example, the page and about 55 bad inputs, from a new clone.
+
+- Five of the 16 logs ended with "The network is too small", which had passed seconds later. The log now says so.
+- `get --invite` with a running volunteer's invite started a second node of that identity. The volunteer lost its tunnels
+  repeatedly for 30 s, and the command timed out after 45 s. Only reader invites are accepted now.
+- `get --invite FILE --data-dir DIR` never opened `FILE` if a node ran on `DIR`, even a node of another network.
+- `get --json -o /dev/null` printed nothing and exited with 0.
