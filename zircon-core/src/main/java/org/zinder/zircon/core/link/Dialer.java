@@ -55,6 +55,10 @@ public final class Dialer {
         this.budget = new TokenBucket(host.scheduler(), DIAL_BURST, DIALS_PER_SECOND);
     }
 
+    public double getAvailableDials() {
+        return budget.getTokens();
+    }
+
     public boolean hasOptionalBudget() {
         return budget.getTokens() > RESERVED_DIALS;
     }

@@ -22,18 +22,12 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
-import org.zinder.zircon.core.support.TokenBucket;
+import org.zinder.zircon.core.model.TrafficSource;
 
 /** The node at the other end of one link: its last status, our open requests to it and our reasons to keep it. */
 public final class Peer implements Neighbor, Link.Listener {
     /** Covers the receiver's processing and uplink queue in the acknowledgement timeout. */
     private static final long ACKNOWLEDGEMENT_SLACK_NANOS = 50_000_000;
-
-    /** Anyone can hold a reader invite, and a reader relays nothing, so its link gets the lower rate. */
-    private static final int READER_MAINTENANCE_QUERIES_PER_SECOND = 10;
-
-    private static final int MEMBER_MAINTENANCE_QUERIES_PER_SECOND = 100;
-    private static final int MAINTENANCE_BURST_SECONDS = 20;
 
     private final PeerTable table;
     private final Scheduler scheduler;
@@ -49,7 +43,6 @@ public final class Peer implements Neighbor, Link.Listener {
     private @Nullable PeerStatus status;
     private @Nullable PeerStatus sentStatus;
     private @Nullable Map<Integer, PendingRequest> pendingRequests;
-    private @Nullable TokenBucket maintenanceBudget;
     private int nextRequestId;
     private int routingHoldCount;
     private int privateHoldCount;
@@ -57,6 +50,7 @@ public final class Peer implements Neighbor, Link.Listener {
     private long lastReceivedAtNanos;
     private @Nullable Contact contact;
     private boolean hasRingPosition;
+    private boolean duplicate;
     private boolean suspected;
     private boolean closed;
 
@@ -91,6 +85,10 @@ public final class Peer implements Neighbor, Link.Listener {
         return suspected;
     }
 
+    public TrafficSource getSource() {
+        return TrafficSource.of(member, link.getRemoteAddress());
+    }
+
     public long getLocation() {
         return location;
     }
@@ -119,7 +117,7 @@ public final class Peer implements Neighbor, Link.Listener {
 
     /** Whether the link is open and the peer has a ring position. */
     public boolean isOnRing() {
-        return !closed && hasRingPosition;
+        return !closed && hasRingPosition && !duplicate;
     }
 
     /** Whether either end keeps this link for greedy routing. */
@@ -222,7 +220,7 @@ public final class Peer implements Neighbor, Link.Listener {
                 }
             }
             case Message.Request(int requestId, Query query)
-            when query.isMaintenance() && !tryAdmitMaintenance() ->
+            when query.isMaintenance() && !table.getQueryLimiter().tryAdmit(this) ->
                 respond(requestId, FetchResult.RETRY_LATER, TrafficClass.CONTROL);
             case PeerStatus received -> {
                 boolean first = status == null;
@@ -260,6 +258,15 @@ public final class Peer implements Neighbor, Link.Listener {
         link.close();
     }
 
+    /** Whether another process with the same invite holds this member's ring position at this node. */
+    boolean isDuplicate() {
+        return duplicate;
+    }
+
+    void setDuplicate(boolean isDuplicate) {
+        duplicate = isDuplicate;
+    }
+
     long getOpenedAtNanos() {
         return openedAtNanos;
     }
@@ -290,16 +297,6 @@ public final class Peer implements Neighbor, Link.Listener {
 
     void suspectIfSilentSince(long nanos) {
         suspected |= lastReceivedAtNanos <= nanos;
-    }
-
-    private boolean tryAdmitMaintenance() {
-        if (maintenanceBudget == null) {
-            int rate = member.role() == Role.READER
-                    ? READER_MAINTENANCE_QUERIES_PER_SECOND
-                    : MEMBER_MAINTENANCE_QUERIES_PER_SECOND;
-            maintenanceBudget = new TokenBucket(scheduler, rate * MAINTENANCE_BURST_SECONDS, rate);
-        }
-        return maintenanceBudget.tryAcquire();
     }
 
     private Interest getRemoteInterest() {

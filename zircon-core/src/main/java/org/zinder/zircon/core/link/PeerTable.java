@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
@@ -31,6 +35,9 @@ public final class PeerTable {
     /** Two links to one node that open within this interval come from both ends dialing at once. */
     private static final long SIMULTANEOUS_DIAL_NANOS = Transport.DIAL_TIMEOUT.toNanos();
 
+    /** How long beyond the acknowledgement timeout a link may be silent before a duplicate replaces it. */
+    private static final Duration PROBE_SLACK = Duration.ofMillis(250);
+
     private static final Duration INVITE_CONFLICT_MEMORY = Duration.ofMinutes(10);
 
     private final Host host;
@@ -41,7 +48,9 @@ public final class PeerTable {
     private final Map<NodeId, Peer> volunteersById = new HashMap<>();
     private final Map<Peer, Consumer<@Nullable Peer>> statusCallbacks = new HashMap<>(4);
     private final Map<Peer, Cancellable> lingerTimers = new HashMap<>(4);
+    private final Map<NodeId, Peer> duplicatesById = new HashMap<>(0);
     private final RoutingTable routingTable = new RoutingTable();
+    private final QueryLimiter queryLimiter;
     private Reachability reachability = Reachability.NONE;
 
     /** The result of the last vote if nobody has dissented since. Every lookup answer needs it. */
@@ -65,6 +74,7 @@ public final class PeerTable {
         this.self = self;
         this.listener = listener;
         this.incarnation = host.random().nextLong();
+        this.queryLimiter = new QueryLimiter(host.scheduler());
     }
 
     public void listen() {
@@ -154,8 +164,15 @@ public final class PeerTable {
         statusCallbacks.put(addPeer(link, true), callback);
     }
 
+    QueryLimiter getQueryLimiter() {
+        return queryLimiter;
+    }
+
     void handleMessage(Peer peer, Message message) {
-        listener.onMessage(peer, message);
+        // A notice describes the store of whichever process holds the member's ring position.
+        if (!(peer.isDuplicate() && message instanceof StorageNotice)) {
+            listener.onMessage(peer, message);
+        }
     }
 
     void handleStatus(Peer peer, PeerStatus status, boolean first) {
@@ -192,10 +209,20 @@ public final class PeerTable {
 
     void handleClosed(Peer peer) {
         peers.remove(peer);
-        volunteersById.remove(peer.getMember().id(), peer);
+        NodeId id = peer.getMember().id();
+        duplicatesById.remove(id, peer);
+        Peer successor = volunteersById.remove(id, peer) ? duplicatesById.remove(id) : null;
+        if (successor != null) {
+            volunteersById.put(id, successor);
+        }
         updateUse(peer);
         listener.onPeerChanged(peer);
         completeDial(peer, null);
+        if (successor != null && !successor.isClosed()) {
+            successor.setDuplicate(false);
+            updateUse(successor);
+            listener.onPeerChanged(successor);
+        }
     }
 
     private Peer addPeer(Link link, boolean outbound) {
@@ -206,7 +233,11 @@ public final class PeerTable {
         return peer;
     }
 
-    /** The newer link wins, unless both ends dialed at once: then both keep the link that the lower id dialed. */
+    /**
+     * The newer link wins, unless both ends dialed at once: then both keep the link that the lower id dialed. Another
+     * process at another address may be a second user of the invite. Its link works at once, but has no ring position
+     * until the existing one closes or fails a probe.
+     */
     private Peer resolveDuplicate(Peer peer, PeerStatus status) {
         NodeId id = peer.getMember().id();
         Peer existing = volunteersById.get(id);
@@ -218,11 +249,40 @@ public final class PeerTable {
                 && existing.isOutbound() == (self.getLocation() < id.location())) {
             return existing;
         }
-        volunteersById.put(id, peer);
-        if (existing != null) {
-            existing.close();
+        Peer replaced;
+        if (existing != null
+                && existing.getStatus() instanceof PeerStatus existingStatus
+                && existingStatus.incarnation() != status.incarnation()
+                && !existing.getRemoteAddress().equals(peer.getRemoteAddress())) {
+            peer.setDuplicate(true);
+            replaced = duplicatesById.put(id, peer);
+            closeIfSilent(existing);
+        } else {
+            replaced = volunteersById.put(id, peer);
+        }
+        if (replaced != null) {
+            replaced.close();
         }
         return peer;
+    }
+
+    private static void closeIfSilent(Peer peer) {
+        var _ = peer.requestAcknowledged(
+                new Query.ListNeighbors(),
+                TrafficClass.CONTROL,
+                PROBE_SLACK.toNanos(),
+                Link.SILENCE_TIMEOUT,
+                new ResponseListener() {
+                    @Override
+                    public void onAnswer(Answer answer, boolean accepted) {}
+
+                    @Override
+                    public void onAcknowledgementMissed() {
+                        if (peer.isSuspected()) {
+                            peer.close();
+                        }
+                    }
+                });
     }
 
     private void completeDial(Peer dialed, @Nullable Peer result) {

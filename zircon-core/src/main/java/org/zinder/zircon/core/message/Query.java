@@ -6,11 +6,11 @@ import org.zinder.zircon.core.model.Opaque;
 /** The body of a request. */
 public sealed interface Query permits Query.Route, Query.ListNeighbors, Query.OpenTunnel, StorageQuery {
 
-    /** Whether the answer takes about a kilobyte of the highest priority, so that the rate of each peer is limited. */
+    /** Whether a reader may send this query and it takes the highest priority, so that each peer's rate is limited. */
     default boolean isMaintenance() {
         return this instanceof ListNeighbors
                 || this instanceof OpenTunnel
-                || (this instanceof Route route && route.operation() instanceof Operation.Lookup);
+                || (this instanceof Route route && !(route.operation() instanceof Operation.OnChunk));
     }
 
     /** Carries {@code operation} greedily toward its location, through nodes of {@code allowedColors} only. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Peer;
@@ -63,12 +64,10 @@ final class SegmentTable {
         return segments.size();
     }
 
-    boolean hasFewerInboundSegments(Peer peer, int limit) {
-        return peer.getPrivateHoldCount() < limit
-                || segments.keySet().stream()
-                                .filter(key -> key.peer() == peer && !key.towardExit())
-                                .count()
-                        < limit;
+    long countInboundSegments(Predicate<Peer> filter) {
+        return segments.keySet().stream()
+                .filter(key -> !key.towardExit() && filter.test(key.peer()))
+                .count();
     }
 
     boolean hasInboundSegment(Peer peer, int tunnelId) {

@@ -19,22 +19,12 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.routing.Router;
-import org.zinder.zircon.core.support.TokenBucket;
 
 /** Opens this node's tunnels, and admits those of others. */
 public final class Tunnels {
     /** Relays and exits close a tunnel at this age. Owners replace theirs well before. */
     static final Duration MAX_TUNNEL_LIFETIME = Duration.ofMinutes(30);
 
-    /** A node carries about 60 tunnel hop ends. Past these limits it refuses new tunnels. */
-    private static final int MAX_SEGMENT_COUNT = 1024;
-
-    private static final int MAX_INBOUND_SEGMENTS_PER_PEER = 96;
-
-    /** Limits the handshakes and dials that peers can cause. */
-    private static final int ADMISSION_BURST = 400;
-
-    private static final int ADMISSIONS_PER_SECOND = 20;
     private static final int MAX_OFFER_BYTES = 2048;
 
     /** Growth by this factor makes earlier draws of guards and relays unrepresentative of the network. */
@@ -48,7 +38,7 @@ public final class Tunnels {
     private final GuardSet guards;
     private final SpareLinks spares;
     private final Relay.Context relayContext;
-    private final TokenBucket admissionBudget;
+    private final TunnelAdmission admission;
     private int sizeAtLastDraw;
     private int lastNeighborCount;
 
@@ -68,7 +58,7 @@ public final class Tunnels {
         this.guards = new GuardSet(host, peers, dialer, directory, listener::onGuardsChanged);
         this.spares = new SpareLinks(host, peers, dialer, directory);
         this.relayContext = new Relay.Context(host, peers.getSelf().color(), segmentTable, guards, spares);
-        this.admissionBudget = new TokenBucket(host.scheduler(), ADMISSION_BURST, ADMISSIONS_PER_SECOND);
+        this.admission = new TunnelAdmission(host.scheduler(), segmentTable, dialer);
     }
 
     public void start(List<Contact> savedGuards, int savedSizePeak) {
@@ -145,9 +135,7 @@ public final class Tunnels {
                 && fromOwnColor == (query.position() == TunnelPosition.STEM)
                 && query.handshakeOffer().getSizeBytes() <= MAX_OFFER_BYTES
                 && !segmentTable.hasInboundSegment(sender, tunnelId)
-                && segmentTable.countSegments() < MAX_SEGMENT_COUNT
-                && segmentTable.hasFewerInboundSegments(sender, MAX_INBOUND_SEGMENTS_PER_PEER)
-                && admissionBudget.tryAcquire();
+                && admission.tryAdmit(sender, query.position());
     }
 
     private void openExit(Peer middle, int tunnelId, Opaque offer) {

@@ -169,15 +169,20 @@ public final class SimulatedNetwork implements AutoCloseable {
 
     /** Creates an offline node. Colors go round-robin, and all readers share one invite. */
     public SimulatedNode createNode(Role role, NodeConditions conditions) {
-        int index = nodes.size();
-        SharedCore core = hostModel.sharesCores() ? findOrAddCore(hostModel.getCoreIndex(index)) : null;
-        NodeShard shard = core != null ? core.shard : findOrAddShard(index / CONSECUTIVE_NODES_PER_SHARD);
         Member member = role == Role.READER
                 ? readerMember
                 : new Member(drawNodeId(), role, Color.ALL.get(invitedCount++ % Color.COUNT));
+        return createNode(member, conditions);
+    }
+
+    /** Creates a node with a new address and the invite of {@code member}, which another node may use too. */
+    public SimulatedNode createNode(Member member, NodeConditions conditions) {
+        int index = nodes.size();
+        SharedCore core = hostModel.sharesCores() ? findOrAddCore(hostModel.getCoreIndex(index)) : null;
+        NodeShard shard = core != null ? core.shard : findOrAddShard(index / CONSECUTIVE_NODES_PER_SHARD);
         SimulatedNode node = new SimulatedNode(this, shard, core, index, member, conditions, nodeRandom.split());
         nodes.add(node);
-        if (becomesSeed(role)) {
+        if (becomesSeed(member.role())) {
             seeds = Stream.concat(seeds.stream(), Stream.of(node.getAddress())).toList();
         }
         return node;
