@@ -97,6 +97,7 @@ final class NodeCommand implements Callable<Integer> {
             StatusLog statusLog = new StatusLog();
             do {
                 statusLog.logChanges(node.getStatus());
+                node.limitNativeMemory();
             } while (!stopRequested.await(STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
         }
         return ExitCode.SUCCESS.getValue();

@@ -7,6 +7,6 @@ public enum TrafficClass {
     INSERT,
     REPAIR;
 
-    /** While fetches and inserts both wait, inserts get one turn in this many, so that no peer's fetches starve them. */
-    public static final int TURNS_PER_INSERT_TURN = 8;
+    /** While they wait, inserts and repair each get one turn in this many, so that no higher class starves them. */
+    public static final int TURNS_PER_GUARANTEED_TURN = 8;
 }

@@ -27,6 +27,8 @@ import org.zinder.zircon.node.transport.TransportStatistics;
 
 /** A running node. All methods are thread-safe; {@code start} and {@code close} must not run on an event loop. */
 public final class ZirconNode implements AutoCloseable {
+    private static final long MAX_NATIVE_BYTES = 256 << 20;
+
     private final ResourceStack resources;
     private final NodeLoop loop;
     private final QuicTransport transport;
@@ -124,6 +126,17 @@ public final class ZirconNode implements AutoCloseable {
                     bandwidth,
                     loop.getFailedTaskCount());
         });
+    }
+
+    /**
+     * Closes links while the process exceeds {@link #MAX_NATIVE_BYTES}. A peer can make QUIC buffer megabytes per link
+     * by withholding one packet. A process that runs nothing but this node should call this every second.
+     */
+    public void limitNativeMemory() {
+        long excessBytes = NativeMemory.getAllocatedBytes() - MAX_NATIVE_BYTES;
+        if (excessBytes > 0) {
+            transport.releaseReceiveBuffers(excessBytes);
+        }
     }
 
     public InetSocketAddress getListenAddress() {

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.transport;
 
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicConnectionPathStats;
+import io.netty.handler.codec.quic.QuicConnectionStats;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
@@ -18,6 +19,7 @@ import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.TrafficSource;
 import org.zinder.zircon.core.support.TokenBucket;
 import org.zinder.zircon.core.wire.MessageCodec;
 
@@ -32,6 +34,12 @@ final class QuicLink implements Link {
 
     private static final long INITIAL_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long ROUND_TRIP_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The flags, the connection id, the packet number and the authentication tag. */
+    private static final int MIN_PACKET_OVERHEAD_BYTES = 1 + ConnectionIds.LENGTH_BYTES + 1 + 16;
+
+    /** quiche widens a connection's receive window up to this size, which Netty cannot configure. */
+    private static final int MAX_CONNECTION_WINDOW_BYTES = 24 << 20;
 
     private final LinkContext context;
     private final long id;
@@ -48,6 +56,7 @@ final class QuicLink implements Link {
     private @Nullable QuicChannel channel;
     private @Nullable StreamPool streams;
     private @Nullable Member remoteMember;
+    private @Nullable LinkGroup group;
     private @Nullable Listener listener;
     private long roundTripNanos = INITIAL_ROUND_TRIP_NANOS;
     private long roundTripRefreshNanos;
@@ -55,6 +64,7 @@ final class QuicLink implements Link {
     private boolean isLocal;
     private boolean isDuplicationRequested;
     private long partialBytes;
+    private long deliveredBytes;
 
     /** {@code handshakeCallback} runs once: with this link, or with null within {@link Transport#DIAL_TIMEOUT}. */
     QuicLink(
@@ -157,9 +167,11 @@ final class QuicLink implements Link {
     }
 
     void onAuthenticated(Member member) {
-        if (isInbound() && !context.links().canAccept(member)) {
-            fail("the member has MAX_INBOUND_LINKS_PER_PEER links");
+        TrafficSource source = TrafficSource.of(member, remoteAddress);
+        if (isInbound() && !context.links().canAccept(source)) {
+            fail("the member or the reader's address has its share of the inbound links");
         } else if (!isClosed()) {
+            group = context.links().findOrCreateGroup(source);
             remoteMember = member;
             isDuplicationRequested = true;
             streams = new StreamPool(getChannel(), this);
@@ -191,6 +203,9 @@ final class QuicLink implements Link {
 
     void chargeMessage() {
         messageBudget.consume(1);
+        if (group != null) {
+            group.messageBudget.consume(1);
+        }
     }
 
     /** Returns false if the peer exceeds its message rate. Dropping its datagrams then makes QUIC slow it down. */
@@ -198,7 +213,7 @@ final class QuicLink implements Link {
         long nowNanos = System.nanoTime();
         liveness.recordReceive(nowNanos);
         isRoundTripStale = true;
-        return messageBudget.getTokens() >= 0;
+        return messageBudget.getTokens() >= 0 && (group == null || group.messageBudget.getTokens() >= 0);
     }
 
     void recordWrite() {
@@ -267,6 +282,7 @@ final class QuicLink implements Link {
     void addPartialBytes(long deltaBytes) {
         if (!isClosed()) {
             partialBytes += deltaBytes;
+            deliveredBytes -= Math.min(0, deltaBytes);
             context.links().addPartialBytes(deltaBytes);
         }
     }
@@ -299,6 +315,29 @@ final class QuicLink implements Link {
 
     long getNodeBacklogBytes() {
         return context.scheduler().getBacklogBytes();
+    }
+
+    /** Requires an authenticated link. */
+    LinkGroup getGroup() {
+        return Objects.requireNonNull(group);
+    }
+
+    boolean hasSource(TrafficSource source) {
+        return group != null && group.source.equals(source);
+    }
+
+    /**
+     * An upper bound of the stream data that QUIC holds behind a missing packet. Acknowledgements and frame headers
+     * count too, because Netty reports no buffer sizes.
+     */
+    long estimateBufferedBytes() {
+        QuicConnectionStats statistics = getChannel().collectStats().getNow();
+        return statistics == null
+                ? 0
+                : Math.clamp(
+                        statistics.recvBytes() - statistics.recv() * MIN_PACKET_OVERHEAD_BYTES - deliveredBytes,
+                        0,
+                        MAX_CONNECTION_WINDOW_BYTES);
     }
 
     long getId() {

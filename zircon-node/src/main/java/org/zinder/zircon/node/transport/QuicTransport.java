@@ -115,9 +115,14 @@ public final class QuicTransport implements Transport, AutoCloseable {
         return meter.getStatistics();
     }
 
+    /** Closes the links that may hold the most received data which QUIC has not delivered, up to {@code targetBytes}. */
+    public void releaseReceiveBuffers(long targetBytes) {
+        eventLoop.execute(() -> links.releaseReceiveBuffers(targetBytes));
+    }
+
     @Override
     public int countBackloggedLinks() {
-        return linkContext.scheduler().countQueues(Priority.FETCH);
+        return linkContext.scheduler().countWaitingGroups(Priority.FETCH);
     }
 
     @Override

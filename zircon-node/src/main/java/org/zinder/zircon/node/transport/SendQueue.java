@@ -44,7 +44,7 @@ final class SendQueue {
         int costBytes = sizeBytes + MESSAGE_OVERHEAD_BYTES;
         if (queuedBytes + costBytes > priority.maxLinkQueueBytes
                 || (queuedBytes >= GUARANTEED_QUEUE_BYTES
-                        && scheduler.getBacklogBytes() + costBytes > priority.maxNodeBacklogBytes)) {
+                        && getWeightedBacklogBytes() + costBytes > priority.maxNodeBacklogBytes)) {
             return false;
         }
         messages.add(message);
@@ -66,7 +66,8 @@ final class SendQueue {
         return batch != null;
     }
 
-    void writeSlice(int maxSliceBytes) {
+    /** Returns the size of the slice. */
+    int writeSlice(int maxSliceBytes) {
         Batch current = batch != null ? batch : createBatch();
         batch = current;
         int remainingBytes = current.frames().readableBytes();
@@ -85,6 +86,7 @@ final class SendQueue {
                 scheduler.schedule(this);
             });
         }
+        return sliceBytes;
     }
 
     void clear() {
@@ -94,6 +96,11 @@ final class SendQueue {
             batch.frames().release();
             batch = null;
         }
+    }
+
+    /** The other links of this link's group count twice, so that a group fills about half of the node's backlog. */
+    private long getWeightedBacklogBytes() {
+        return scheduler.getBacklogBytes() + link.getGroup().queuedBytes - link.getQueuedBytes();
     }
 
     private Batch createBatch() {
@@ -127,6 +134,7 @@ final class SendQueue {
 
     private void addQueuedBytes(long deltaBytes) {
         queuedBytes += deltaBytes;
+        link.getGroup().queuedBytes += deltaBytes;
         scheduler.addBacklogBytes(deltaBytes);
     }
 

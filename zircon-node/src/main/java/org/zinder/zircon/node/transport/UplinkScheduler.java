@@ -1,27 +1,28 @@
 package org.zinder.zircon.node.transport;
 
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.zinder.zircon.core.host.TrafficClass;
 
 /**
  * Decides which bytes use the node's uplink next: the highest priority first, and links in turn within a priority. A
- * link keeps its turn until its message is complete, because a relay can forward only whole messages.
+ * link keeps its turn until its message is complete, because a relay can forward only whole messages. Inserts and repair
+ * have a guaranteed share.
  */
 final class UplinkScheduler {
     /** After this many slices the event loop gets to read from the socket. */
     private static final int MAX_SLICES_PER_TASK = 16;
 
+    private static final List<Priority> GUARANTEED_PRIORITIES = List.of(Priority.INSERT, Priority.REPAIR);
+
     private final EventLoop eventLoop;
     private final DatagramPacer pacer;
     private final RedundancyEncoder redundancy;
     private final CodecPair codecs;
-    private final Map<Priority, ArrayDeque<SendQueue>> rotations = new EnumMap<>(Priority.class);
+    private final Map<Priority, Rotation> rotations = new EnumMap<>(Priority.class);
     private long backlogBytes;
-    private int contestedSliceCount;
     private boolean isTaskPending;
 
     UplinkScheduler(EventLoop eventLoop, DatagramPacer pacer, RedundancyEncoder redundancy, CodecPair codecs) {
@@ -32,8 +33,8 @@ final class UplinkScheduler {
         pacer.setCapacityListener(this::writeSlices);
     }
 
-    int countQueues(Priority priority) {
-        return getRotation(priority).size();
+    int countWaitingGroups(Priority priority) {
+        return getRotation(priority).countGroups();
     }
 
     long getBacklogBytes() {
@@ -50,12 +51,12 @@ final class UplinkScheduler {
             return;
         }
         queue.isScheduled = true;
-        getRotation(queue.priority).addLast(queue);
+        getRotation(queue.priority).add(queue);
         submitTask();
     }
 
-    private ArrayDeque<SendQueue> getRotation(Priority priority) {
-        return rotations.computeIfAbsent(priority, unused -> new ArrayDeque<>());
+    private Rotation getRotation(Priority priority) {
+        return rotations.computeIfAbsent(priority, unused -> new Rotation());
     }
 
     private void submitTask() {
@@ -70,19 +71,25 @@ final class UplinkScheduler {
 
     private void writeSlices() {
         for (int sliceCount = 0; sliceCount < MAX_SLICES_PER_TASK; sliceCount++) {
-            ArrayDeque<SendQueue> rotation = findFirstRotation();
+            Rotation rotation = selectRotation();
             if (rotation == null || !pacer.requestCapacity()) {
                 return;
             }
             codecs.endBatch();
-            writeSlice(shareWithInserts(rotation));
+            writeSlice(rotation);
         }
         submitTask();
     }
 
-    private @Nullable ArrayDeque<SendQueue> findFirstRotation() {
+    private @Nullable Rotation selectRotation() {
+        for (Priority priority : GUARANTEED_PRIORITIES) {
+            Rotation rotation = getRotation(priority);
+            if (!rotation.isEmpty() && rotation.isBelowShare(getSliceBytes(rotation.getFirst()))) {
+                return rotation;
+            }
+        }
         for (Priority priority : Priority.DESCENDING) {
-            ArrayDeque<SendQueue> rotation = getRotation(priority);
+            Rotation rotation = getRotation(priority);
             if (!rotation.isEmpty()) {
                 return rotation;
             }
@@ -90,20 +97,15 @@ final class UplinkScheduler {
         return null;
     }
 
-    private ArrayDeque<SendQueue> shareWithInserts(ArrayDeque<SendQueue> firstRotation) {
-        ArrayDeque<SendQueue> inserts = getRotation(Priority.INSERT);
-        if (inserts.isEmpty() || firstRotation.element().priority != Priority.FETCH) {
-            return firstRotation;
-        }
-        contestedSliceCount = (contestedSliceCount + 1) % TrafficClass.TURNS_PER_INSERT_TURN;
-        return contestedSliceCount == 0 ? inserts : firstRotation;
+    private int getSliceBytes(SendQueue queue) {
+        return pacer.getSliceBytes(queue.link.isLocal());
     }
 
-    private void writeSlice(ArrayDeque<SendQueue> rotation) {
-        SendQueue queue = rotation.remove();
+    private void writeSlice(Rotation rotation) {
+        SendQueue queue = rotation.getFirst();
         if (queue.isReady()) {
             try {
-                queue.writeSlice(pacer.getSliceBytes(queue.link.isLocal()));
+                recordSlice(queue.priority, queue.writeSlice(getSliceBytes(queue)));
             } catch (RuntimeException e) {
                 queue.link.fail(
                         "a message could not be written: " + e.getClass().getName());
@@ -111,12 +113,19 @@ final class UplinkScheduler {
             redundancy.finishGroup(queue.link);
             pacer.flush();
         }
-        if (!queue.isReady()) {
-            queue.isScheduled = false;
-        } else if (queue.hasUnfinishedBatch()) {
-            rotation.addFirst(queue);
-        } else {
-            rotation.addLast(queue);
+        queue.isScheduled = queue.isReady();
+        if (!queue.isScheduled || !queue.hasUnfinishedBatch()) {
+            rotation.endTurn(queue.isScheduled);
+        }
+    }
+
+    private void recordSlice(Priority served, int sliceBytes) {
+        for (Priority priority : GUARANTEED_PRIORITIES) {
+            if (priority == served) {
+                getRotation(priority).recordOwnSlice(sliceBytes);
+            } else {
+                getRotation(priority).recordOvertakingSlice(sliceBytes);
+            }
         }
     }
 }

@@ -5,9 +5,16 @@ import static org.zinder.zircon.node.transport.TestNetwork.createFrame;
 import static org.zinder.zircon.node.transport.TestNetwork.take;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.node.fuzz.CappedHeap;
@@ -16,6 +23,7 @@ import org.zinder.zircon.node.transport.TestNetwork.Node;
 
 class MessageFloodTest {
     private static final Message CHUNK = createFrame(1, 32_768);
+    private static final TransportOptions LIMITED_UPLINK = TransportOptions.DEFAULTS.withUploadLimit(2_000_000);
 
     @Test
     void floodIsThrottledInASmallHeapWhileAnotherLinkWorks() throws Exception {
@@ -63,6 +71,59 @@ class MessageFloodTest {
             });
 
             assertThat(take(acceptor.accepted()).takeMessages(50)).contains(insert);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FETCH, INSERT", "FETCH, REPAIR", "INSERT, REPAIR", "CONTROL, REPAIR"})
+    void lowerPriorityGetsItsShareOfASaturatedUplink(TrafficClass higher, TrafficClass lower) throws Exception {
+        try (TestNetwork network = new TestNetwork()) {
+            Node acceptor = network.startNode();
+            LinkEnd local = network.connect(network.startNode(TestNetwork.ANY_PORT, LIMITED_UPLINK), acceptor);
+            Message deferred = createFrame(2, 32_768);
+            network.run(() -> IntStream.range(0, 30).forEach(_ -> {
+                assertThat(local.link.send(CHUNK, higher)).isTrue();
+                assertThat(local.link.send(deferred, lower)).isTrue();
+            }));
+
+            assertThat(take(acceptor.accepted()).takeMessages(28))
+                    .filteredOn(deferred::equals)
+                    .hasSizeBetween(2, 4);
+        }
+    }
+
+    @Test
+    void releaseOfReceiveBuffersClosesTheLinkThatWithholdsAPacket() throws Exception {
+        try (TestNetwork network = new TestNetwork()) {
+            AtomicBoolean isWithholding = new AtomicBoolean();
+            BlockingQueue<Integer> arrivals = new LinkedBlockingQueue<>();
+            AtomicInteger arrivalCount = new AtomicInteger();
+            Node victim = network.startNode(new DatagramFilter(datagram -> {
+                if (!isWithholding.get()) {
+                    return true;
+                }
+                int index = arrivalCount.getAndIncrement();
+                arrivals.add(index);
+                return index >= 10 && index < 120;
+            }));
+            LinkEnd flooder = network.connect(network.startNode(new DatagramFilter(_ -> !isWithholding.get())), victim);
+            LinkEnd flooded = take(victim.accepted());
+            LinkEnd busy = network.connect(network.startNode(), victim);
+            LinkEnd busyAtVictim = take(victim.accepted());
+            network.send(busy, TrafficClass.FETCH, Collections.nCopies(30, CHUNK));
+            busyAtVictim.takeMessages(30);
+
+            network.run(() -> {
+                isWithholding.set(true);
+                IntStream.range(0, 10).forEach(_ -> flooder.link.send(CHUNK, TrafficClass.CONTROL));
+            });
+            while (take(arrivals) < 120) {}
+            network.run(() -> victim.transport().releaseReceiveBuffers(Long.MAX_VALUE));
+
+            network.run(() -> {
+                assertThat(flooded.link.send(CHUNK, TrafficClass.FETCH)).isFalse();
+                assertThat(busyAtVictim.link.send(CHUNK, TrafficClass.FETCH)).isTrue();
+            });
         }
     }
 

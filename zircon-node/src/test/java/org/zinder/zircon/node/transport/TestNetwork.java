@@ -64,6 +64,13 @@ final class TestNetwork implements AutoCloseable {
         return authority.mintInvite(Role.VOLUNTEER).getCredentials();
     }
 
+    Node startReader(ChannelHandler... datagramHandlers) throws Exception {
+        return startNode(
+                ANY_PORT,
+                TransportOptions.DEFAULTS.withDatagramHandlers(List.of(datagramHandlers)),
+                authority.mintInvite(Role.READER).getCredentials());
+    }
+
     Node startNode(ChannelHandler... datagramHandlers) throws Exception {
         return startNode(ANY_PORT, TransportOptions.DEFAULTS.withDatagramHandlers(List.of(datagramHandlers)));
     }

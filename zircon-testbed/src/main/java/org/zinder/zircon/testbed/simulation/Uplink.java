@@ -147,12 +147,20 @@ final class Uplink {
         }
     }
 
+    /** Of each cycle of turns, the last is guaranteed to inserts and the one before it to repair. */
     private int selectFlowIndex() {
-        for (int index = 1; flows.getFirst().trafficClass == TrafficClass.FETCH && index < flows.size(); index++) {
-            if (flows.get(index).trafficClass == TrafficClass.INSERT
+        if (flows.getFirst().trafficClass == flows.getLast().trafficClass) {
+            return 0;
+        }
+        contestedTurnCount = (contestedTurnCount + 1) % TrafficClass.TURNS_PER_GUARANTEED_TURN;
+        if (contestedTurnCount != 0 && contestedTurnCount != TrafficClass.TURNS_PER_GUARANTEED_TURN - 1) {
+            return 0;
+        }
+        TrafficClass guaranteed = contestedTurnCount == 0 ? TrafficClass.INSERT : TrafficClass.REPAIR;
+        for (int index = 0; index < flows.size(); index++) {
+            if (flows.get(index).trafficClass == guaranteed
                     && !flows.get(index).link.isClosed()) {
-                contestedTurnCount = (contestedTurnCount + 1) % TrafficClass.TURNS_PER_INSERT_TURN;
-                return contestedTurnCount == 0 ? index : 0;
+                return index;
             }
         }
         return 0;
