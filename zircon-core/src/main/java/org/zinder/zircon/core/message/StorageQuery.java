@@ -20,9 +20,10 @@ public sealed interface StorageQuery extends Query {
      * Asks for a copy for repair. The answer is {@link StorageAnswer.Copy}, {@link StorageAnswer.Busy}, or a
      * {@link StorageAnswer.KeyState} without a copy.
      *
+     * @param priority roughly the number of copies that precede this one; the lowest is served first
      * @param critical whether so few copies remain that the receiver should exceed its usual repair rate
      */
-    record Pull(ChunkKey key, boolean critical) implements StorageQuery {}
+    record Pull(ChunkKey key, int priority, boolean critical) implements StorageQuery {}
 
     /**
      * Compares the receiver's keys in {@code arc} with the sender's {@code summary}. The answer is a

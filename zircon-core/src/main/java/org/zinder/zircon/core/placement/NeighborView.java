@@ -165,30 +165,38 @@ public final class NeighborView {
 
     /** This node's color, and those in which no unknown node is closer to {@code location} than the replica set. */
     ColorSet getVisibleColors(long location, long replicaSet) {
-        int bits = ColorSet.of(self.color()).bits();
+        int bits = 0;
         for (int colorIndex = 0; colorIndex < Color.COUNT; colorIndex++) {
-            long nodes = nodesByColor[colorIndex] & ~SELF;
-            if (smallNetwork
-                    || Long.bitCount(nodes) < 2 * RingView.NEIGHBORS_PER_COLOR_AND_SIDE
-                    || isVisible(nodes, location, replicaSet)) {
-                bits |= 1 << colorIndex;
-            }
+            bits |= countHiddenMembers(colorIndex, location, replicaSet) == 0 ? 1 << colorIndex : 0;
         }
         return new ColorSet(bits);
     }
 
-    /** Unknown nodes of a color lie between its farthest neighbors on the two sides. */
-    private boolean isVisible(long colorNodes, long location, long replicaSet) {
+    /**
+     * The members of a color's replica set that may be unknown nodes. Those lie between the color's farthest neighbors on
+     * the two sides.
+     */
+    int countHiddenMembers(int colorIndex, long location, long replicaSet) {
+        long colorNodes = nodesByColor[colorIndex];
+        if (smallNetwork
+                || NodeSets.contains(colorNodes, SELF_INDEX)
+                || Long.bitCount(colorNodes) < 2 * RingView.NEIGHBORS_PER_COLOR_AND_SIDE) {
+            return 0;
+        }
         long clockwiseEnd = locations[NodeSets.getIndex(colorNodes, RingView.NEIGHBORS_PER_COLOR_AND_SIDE - 1)];
         long counterclockwiseEnd = locations[NodeSets.getIndex(colorNodes, RingView.NEIGHBORS_PER_COLOR_AND_SIDE)];
+        if (!Arc.between(counterclockwiseEnd, clockwiseEnd).contains(location)) {
+            return getColorQuota();
+        }
         long knownDistance = Math.min(
                 Locations.getDistance(location, clockwiseEnd), Locations.getDistance(location, counterclockwiseEnd));
+        int hiddenCount = 0;
         for (long members = colorNodes & replicaSet; members != 0; members &= members - 1) {
             if (Locations.getDistance(location, locations[Long.numberOfTrailingZeros(members)]) > knownDistance) {
-                return false;
+                hiddenCount++;
             }
         }
-        return Arc.between(counterclockwiseEnd, clockwiseEnd).contains(location);
+        return hiddenCount;
     }
 
     int getColorIndex(int index) {

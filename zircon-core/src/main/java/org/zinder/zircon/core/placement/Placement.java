@@ -79,11 +79,38 @@ public final class Placement {
         return selected & ~holders;
     }
 
-    /** The visible copies, and one more for each color that has members of the replica set beyond the view. */
-    public int estimateCopyCount(long holders) {
-        return Long.bitCount(holders)
-                + Color.COUNT
-                - view.getVisibleColors(location, replicaSet).size();
+    /**
+     * The priority of this node's pull, lowest first: the key's copies, plus half of the {@code recipients} that precede
+     * this node if the color with the fewest copies always pulls next. The second term keeps the twelfth copy of one key
+     * from delaying the sixth of another. It counts half, because those recipients may be slow.
+     */
+    public int getPullPriority(long holders, long recipients) {
+        long ownColorNodes = view.getOwnColorNodes();
+        int ownColorCount = Long.bitCount(holders & ownColorNodes);
+        for (int rank = 0; indexesByDistance[rank] != NeighborView.SELF_INDEX; rank++) {
+            ownColorCount += NodeSets.contains(recipients & ownColorNodes, indexesByDistance[rank]) ? 1 : 0;
+        }
+        int copyCount = 0;
+        int precedingCount = 0;
+        for (Color color : Color.ALL) {
+            int colorCount = estimateCopyCount(holders, color);
+            boolean precedes = getTurn(color) < getTurn(view.getSelf().color());
+            copyCount += colorCount;
+            precedingCount += Math.max(0, ownColorCount + (precedes ? 1 : 0) - colorCount);
+        }
+        return copyCount + precedingCount / 2;
+    }
+
+    /** Nodes beyond the view are assumed to have their copies, so that a poor view does not make a pull urgent. */
+    private int estimateCopyCount(long holders, Color color) {
+        int visibleCount = Long.bitCount(holders & view.getNodes(ColorSet.of(color)));
+        int hiddenCount = view.countHiddenMembers(color.getIndex(), location, replicaSet);
+        return Math.max(visibleCount, Math.min(view.getColorQuota(), visibleCount + hiddenCount));
+    }
+
+    /** The order of the colors differs between keys, which spreads the most urgent pulls over the recipients. */
+    private int getTurn(Color color) {
+        return Math.floorMod(location + color.getIndex(), Color.COUNT);
     }
 
     private long addClosest(long nodes, long candidates, int colorLimit, int totalLimit) {

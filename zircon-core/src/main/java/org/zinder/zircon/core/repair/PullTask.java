@@ -7,18 +7,18 @@ import org.zinder.zircon.core.model.ChunkKey;
 final class PullTask {
     /** Fewest copies first. Then nearest first, since a node that fills up gives up its farthest keys. */
     static final Comparator<PullTask> PRIORITY_ORDER =
-            Comparator.<PullTask>comparingInt(task -> task.copyCount).thenComparingLong(task -> task.distance);
+            Comparator.<PullTask>comparingInt(task -> task.priority).thenComparingLong(task -> task.distance);
 
     final ChunkKey key;
-    final int copyCount;
+    final int priority;
     final boolean soleHolder;
     final long distance;
     /** The holders that have not failed yet, as nodes of the view of the reconciliation. */
     long sources;
 
-    PullTask(ChunkKey key, long holders, int copyCount, long distance) {
+    PullTask(ChunkKey key, long holders, int priority, long distance) {
         this.key = key;
-        this.copyCount = copyCount;
+        this.priority = priority;
         this.soleHolder = Long.bitCount(holders) == 1;
         this.distance = distance;
         this.sources = holders;

@@ -135,7 +135,7 @@ final class Puller {
 
     /** In a cut-off part of the network every chunk has few copies, and most such cuts are short. */
     private boolean hasFewCopies(PullTask task) {
-        return task.copyCount <= view.getReplicaCount() / 2 && context.views().isAuthoritative();
+        return task.priority <= view.getReplicaCount() / 2 && context.views().isAuthoritative();
     }
 
     private boolean isStillCovered(PullTask task) {
@@ -189,11 +189,16 @@ final class Puller {
         }
 
         void sendRequest() {
-            boolean critical = task.copyCount <= taskView.getColorQuota()
+            boolean critical = task.priority <= taskView.getReplicaCount() / 3
                     && context.views().isAuthoritative();
             Duration timeout = paced ? BASE_TIMEOUT.plusNanos(TIMEOUT_IN_UPLOADS * getUploadNanos()) : NAIVE_TIMEOUT;
             context.client()
-                    .request(taskView, sourceIndex, new StorageQuery.Pull(task.key, critical), timeout, this::onAnswer);
+                    .request(
+                            taskView,
+                            sourceIndex,
+                            new StorageQuery.Pull(task.key, task.priority, critical),
+                            timeout,
+                            this::onAnswer);
         }
 
         void finishWithoutTransfer() {

@@ -26,6 +26,9 @@ public final class Repair {
     private static final Duration CHANGE_DELAY = Duration.ofSeconds(8);
     /** The delay after a departure in another color, whose surplus copy this color may have relied on. */
     private static final Duration OTHER_COLOR_DELAY = Duration.ofSeconds(90);
+    /** Limits the backoff of a node that abstains on all keys. */
+    private static final Duration MAX_UNSYNCED_DELAY = Duration.ofSeconds(30);
+
     /** Finds inserts by nodes that were not linked to this one yet when it synced. */
     private static final Duration FOLLOW_UP_DELAY = Duration.ofSeconds(20);
     /** For this long after syncing, the ring is still forming, and any new neighbor may bring unknown keys. */
@@ -248,6 +251,9 @@ public final class Repair {
             puller.setPlan(plan, latestLossNanos);
             if (!reconciliation.isComplete() || (context.views().isAuthoritative() && !sync.isFullySynced())) {
                 reconcileAlarm.runWithin(retryBackoff.nextDelay());
+                if (!sync.isSynced() && context.views().isAuthoritative()) {
+                    reconcileWithin(MAX_UNSYNCED_DELAY);
+                }
             } else if (puller.getBacklogCount() == 0 || backlogged) {
                 retryBackoff.reset();
             }

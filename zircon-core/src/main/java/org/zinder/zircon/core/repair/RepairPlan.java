@@ -43,7 +43,7 @@ final class RepairPlan {
             tasks.add(new PullTask(
                     key,
                     holders,
-                    placement.estimateCopyCount(holders),
+                    placement.getPullPriority(holders, recipients),
                     Locations.getDistance(view.getSelf().getLocation(), location)));
             if (tasks.size() > MAX_TASK_COUNT) {
                 tasks.remove();

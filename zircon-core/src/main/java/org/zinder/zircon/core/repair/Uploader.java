@@ -30,7 +30,7 @@ public final class Uploader {
     static final int MAX_QUEUED_PER_NEIGHBOR = 2;
 
     private static final double CRITICAL_UPLINK_SHARE = 0.6;
-    private static final long MAX_QUEUE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_QUEUE_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_LIST_QUEUE_NANOS = Duration.ofSeconds(6).toNanos();
     private static final int MAX_OPEN_QUERIES = 64;
     /** An answer up to this size is not paced, so that a node can sync while its neighbors' uplinks are busy. */
@@ -42,6 +42,8 @@ public final class Uploader {
     private final boolean paced;
     private final List<Neighbor> pullSenders = new ArrayList<>(0);
     private final List<Neighbor> compareSenders = new ArrayList<>(0);
+    private final PullQueue waitingPulls = new PullQueue();
+    private boolean sendingCopy;
     private long chunksSentAtNanos;
     private long listsSentAtNanos;
 
@@ -55,27 +57,59 @@ public final class Uploader {
     }
 
     public void handlePull(Neighbor sender, StorageQuery.Pull pull, Responder responder) {
-        long costBytes = context.getStore().getCostBytes(pull.key());
-        long nowNanos = context.getNanoTime();
-        long queueLimitNanos = Math.max(MAX_QUEUE_NANOS, getUploadNanos(costBytes, UPLINK_SHARE));
-        if (paced
-                && (chunksSentAtNanos - nowNanos > queueLimitNanos * (pull.critical() ? 2 : 1)
-                        || !tryAdmit(pullSenders, sender))) {
+        PullQueue.Entry entry = new PullQueue.Entry(sender, pull, responder, context.getNanoTime());
+        if (!paced) {
+            sendCopy(entry, () -> {});
+        } else if (!tryAdmit(pullSenders, sender)) {
             responder.respond(new StorageAnswer.Busy(), TrafficClass.CONTROL);
-            return;
+        } else {
+            waitingPulls.addEntry(entry);
+            if (sendingCopy) {
+                scheduleExpiry(entry);
+            } else {
+                sendNextCopy();
+            }
         }
+    }
+
+    /** The sender of a pull that more urgent ones keep overtaking can then try another holder. */
+    private void scheduleExpiry(PullQueue.Entry entry) {
+        long uploadNanos =
+                getUploadNanos(context.getStore().getCostBytes(entry.pull().key()), UPLINK_SHARE);
+        runAt(entry.arrivalNanos() + Math.max(MAX_QUEUE_NANOS, MAX_QUEUED_PER_NEIGHBOR * uploadNanos), () -> {
+            if (waitingPulls.removeEntry(entry)) {
+                pullSenders.remove(entry.sender());
+                entry.responder().respond(new StorageAnswer.Busy(), TrafficClass.CONTROL);
+            }
+        });
+    }
+
+    private void sendNextCopy() {
+        sendingCopy = false;
+        if (waitingPulls.pollEntry() instanceof PullQueue.Entry entry) {
+            sendingCopy = true;
+            sendCopy(entry, () -> {
+                pullSenders.remove(entry.sender());
+                sendNextCopy();
+            });
+        }
+    }
+
+    private void sendCopy(PullQueue.Entry entry, Runnable completion) {
+        StorageQuery.Pull pull = entry.pull();
         context.getStore().read(pull.key(), stored -> {
             if (stored == null) {
-                pullSenders.remove(sender);
-                responder.respond(KeyState.UNKNOWN, TrafficClass.CONTROL);
+                entry.responder().respond(KeyState.UNKNOWN, TrafficClass.CONTROL);
+                completion.run();
                 return;
             }
-            chunksSentAtNanos = Math.max(chunksSentAtNanos, nowNanos)
+            long costBytes = context.getStore().getCostBytes(pull.key());
+            chunksSentAtNanos = Math.max(chunksSentAtNanos, entry.arrivalNanos())
                     + getUploadNanos(costBytes, pull.critical() ? CRITICAL_UPLINK_SHARE : UPLINK_SHARE);
             runAt(chunksSentAtNanos, () -> {
-                pullSenders.remove(sender);
                 context.counters().add(Counters.Event.REPAIR_UPLOAD_BYTES, costBytes);
-                responder.respond(new StorageAnswer.Copy(stored), TrafficClass.REPAIR);
+                entry.responder().respond(new StorageAnswer.Copy(stored), TrafficClass.REPAIR);
+                completion.run();
             });
         });
     }
@@ -110,11 +144,12 @@ public final class Uploader {
             responder.respond(createComparison(keys, List.of()), TrafficClass.CONTROL);
             return;
         }
-        // A list goes before the queued chunks, and later chunks repay its time.
+        // A list goes before the queued chunks, and later chunks repay its time. It has the class of a fetch, because
+        // inserts can starve the lowest class for longer than the sender's timeout, and the sender then cannot sync.
         long uploadNanos = getUploadNanos(sizeBytes, UPLINK_SHARE);
         listsSentAtNanos = Math.max(listsSentAtNanos, context.getNanoTime()) + uploadNanos;
         chunksSentAtNanos = Math.max(chunksSentAtNanos, context.getNanoTime()) + uploadNanos;
-        runAt(listsSentAtNanos, () -> responder.respond(createComparison(keys, List.of()), TrafficClass.REPAIR));
+        runAt(listsSentAtNanos, () -> responder.respond(createComparison(keys, List.of()), TrafficClass.FETCH));
     }
 
     private Comparison createComparison(List<ChunkKey> keys, List<KeySummary> parts) {

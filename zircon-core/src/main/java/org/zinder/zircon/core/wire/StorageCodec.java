@@ -35,8 +35,8 @@ final class StorageCodec {
                 writer.writeByte(STORE).writeStampedChunk(chunk);
             case StorageQuery.Probe(ChunkKey key) -> writer.writeByte(PROBE).writeKey(key);
             case StorageQuery.Read(ChunkKey key) -> writer.writeByte(READ).writeKey(key);
-            case StorageQuery.Pull(ChunkKey key, boolean critical) ->
-                writer.writeByte(PULL).writeKey(key).writeBoolean(critical);
+            case StorageQuery.Pull(ChunkKey key, int priority, boolean critical) ->
+                writer.writeByte(PULL).writeKey(key).writeByte(priority).writeBoolean(critical);
             case StorageQuery.Compare(Arc arc, KeySummary summary) ->
                 writeSummary(writer.writeByte(COMPARE).writeLong(arc.start()).writeLong(arc.span()), summary);
         };
@@ -48,7 +48,7 @@ final class StorageCodec {
             case STORE -> new StorageQuery.Store(reader.readStampedChunk());
             case PROBE -> new StorageQuery.Probe(reader.readKey());
             case READ -> new StorageQuery.Read(reader.readKey());
-            case PULL -> new StorageQuery.Pull(reader.readKey(), reader.readBoolean());
+            case PULL -> new StorageQuery.Pull(reader.readKey(), reader.readByte(), reader.readBoolean());
             case COMPARE ->
                 new StorageQuery.Compare(new Arc(reader.readLong(), reader.readLong()), readSummary(reader));
             default -> throw WireReader.createTagError("storage query", tag);

@@ -2,24 +2,17 @@ package org.zinder.zircon.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
-import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Neighbor;
-import org.zinder.zircon.core.message.Answer;
-import org.zinder.zircon.core.message.Message;
-import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
@@ -29,34 +22,6 @@ import org.zinder.zircon.core.ring.RingSlots;
 
 class NeighborViewTest {
     private static final int REPLICA_COUNT = 12;
-
-    private record FakeNeighbor(Member getMember) implements Neighbor {
-        @Override
-        public long getRoundTripNanos() {
-            return 0;
-        }
-
-        @Override
-        public int getUplinkBytesPerSecond() {
-            return 0;
-        }
-
-        @Override
-        public boolean isSuspected() {
-            return false;
-        }
-
-        @Override
-        public boolean send(Message message, TrafficClass trafficClass) {
-            return false;
-        }
-
-        @Override
-        public Cancellable request(
-                Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> callback) {
-            throw new UnsupportedOperationException();
-        }
-    }
 
     private static List<Member> createMembers(int count, RandomGenerator random) {
         return IntStream.range(0, count)

@@ -36,7 +36,7 @@ class StorageCodecTest {
                         new StorageQuery.Store(STAMPED),
                         new StorageQuery.Probe(KEY),
                         new StorageQuery.Read(KEY),
-                        new StorageQuery.Pull(KEY, true),
+                        new StorageQuery.Pull(KEY, 3, true),
                         new StorageQuery.Compare(Arc.WHOLE_RING, new KeySummary(1, -2)))
                 .forEach(query -> messages.add(new Message.Request(1, query)));
         Stream.concat(

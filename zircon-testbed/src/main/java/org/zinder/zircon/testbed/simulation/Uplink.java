@@ -122,7 +122,9 @@ final class Uplink {
 
     private long chargeTransmission(SimulatedLink link, Delivery delivery) {
         double wireBytes = getWireBytes(link, delivery);
-        if (delivery.trafficClass == TrafficClass.REPAIR) {
+        if (delivery.trafficClass != TrafficClass.CONTROL
+                && delivery.message instanceof Message.Response response
+                && response.answer() instanceof StorageAnswer.Comparison) {
             process.node.addRepairBytes((long) wireBytes);
         }
         return (long) (wireBytes * nanosPerByte);

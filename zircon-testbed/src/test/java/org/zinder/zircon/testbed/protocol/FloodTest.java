@@ -45,7 +45,7 @@ class FloodTest {
                     new Query.Route(new Operation.Lookup(victim.getMember().getLocation()), ColorSet.ALL, 40);
                 case FETCH -> new Query.Route(new Operation.Fetch(storedKey), ColorSet.ALL, 40);
                 case READ -> new StorageQuery.Read(storedKey);
-                case PULL -> new StorageQuery.Pull(storedKey, true);
+                case PULL -> new StorageQuery.Pull(storedKey, 0, true);
                 case COMPARE -> new StorageQuery.Compare(Arc.WHOLE_RING, KeySummary.EMPTY);
             };
         }

@@ -132,7 +132,7 @@ final class MessageGenerator {
                         new StorageQuery.Store(drawStampedChunk()),
                         new StorageQuery.Probe(drawKey()),
                         new StorageQuery.Read(drawKey()),
-                        new StorageQuery.Pull(drawKey(), random.nextBoolean()));
+                        new StorageQuery.Pull(drawKey(), random.nextInt(256), random.nextBoolean()));
         };
     }
 

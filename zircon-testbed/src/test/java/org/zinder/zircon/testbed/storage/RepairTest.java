@@ -30,6 +30,20 @@ class RepairTest {
     }
 
     @Test
+    void keysWithTheFewestCopiesRecoverFirst() {
+        try (Archive archive = new Archive(11, 100, network -> network.setChunkCostFunction(_ -> 1_000_000))) {
+            archive.preloadChunks(2500);
+            archive.drawNodes(30).forEach(SimulatedNode::crash);
+            assertThat(archive.getMinCopyCount()).isEqualTo(5);
+
+            // With pulls served in order of arrival, this takes 310 s.
+            archive.network.runFor(Duration.ofSeconds(200));
+
+            assertThat(archive.getMinCopyCount()).isGreaterThanOrEqualTo(7);
+        }
+    }
+
+    @Test
     void smallNetworkRestoresCopiesInOtherColors() {
         try (Archive archive = new Archive(2, 16)) {
             archive.preloadChunks(300);
