@@ -17,6 +17,9 @@ final class Dial extends Event {
     private static final long FIRST_RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(333);
     private static final int HANDSHAKE_PACKET_COUNT = 4;
 
+    /** Key exchange, signatures and the serialization of the certificates, at both ends together. */
+    private static final long PROCESSING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     /** A dial costs each end as much as 100 packets, half in each of its two steps. */
     private static final int CPU_PACKETS_PER_STEP = 50;
 
@@ -75,6 +78,7 @@ final class Dial extends Event {
         if (!admitted) {
             admitted = true;
             scheduleAtTarget(roundTripNanos
+                    + PROCESSING_NANOS
                     + dialerBacklogNanos
                     + drawLossDelayNanos(acceptor, target, 1)
                     + drawLossDelayNanos(acceptor, dialer.node, HANDSHAKE_PACKET_COUNT)
@@ -96,7 +100,7 @@ final class Dial extends Event {
     private void accept(NodeProcess acceptor) {
         SimulatedLink acceptorEnd = SimulatedLink.createPair(acceptor, dialer);
         dialerEnd = acceptorEnd.getRemoteEnd();
-        acceptorEnd.postHandshake(this, roundTripNanos / 2 + acceptorEnd.drawLossDelayNanos(1));
+        acceptorEnd.postHandshake(this, roundTripNanos / 2 + acceptorEnd.drawLossDelayNanos(1, false));
         acceptorEnd.open(acceptor.transport::accept);
     }
 
@@ -116,7 +120,7 @@ final class Dial extends Event {
     private long drawLossDelayNanos(NodeProcess acceptor, SimulatedNode receiver, int packetCount) {
         NodeConditions conditions = receiver.getConditions();
         PacketModel.Path path =
-                new PacketModel.Path(conditions.lossRate(), conditions.meanLossBurstLength(), roundTripNanos);
+                new PacketModel.Path(conditions.lossRate(), conditions.meanLossBurstLength(), roundTripNanos, false);
         return PacketModel.drawLossDelayNanos(acceptor.networkRandom, path, packetCount, PacketModel.SHORT_GROUP_SIZE);
     }
 

@@ -17,7 +17,11 @@ final class PacketModel {
     /** The headers of IP, UDP, QUIC and a stream frame, the authentication tag, and a share of an acknowledgement. */
     private static final int OVERHEAD_BYTES = 90;
 
-    private static final long MAX_ACK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** What QUIC's probe timeout adds to the round trip: the acknowledgement delay and four deviations. */
+    private static final long PROBE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** While an answer is overdue, keepalives are sent this often. */
+    private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private PacketModel() {}
 
@@ -32,29 +36,50 @@ final class PacketModel {
     }
 
     /**
-     * Draws the delay that retransmissions add. A lone packet waits for the probe timeout. In a longer message later
-     * packets reveal the loss, so each round of retransmissions takes 9/8 of a round trip.
+     * Draws the delay that retransmissions add. Later packets reveal a loss, so a round of retransmissions takes 9/8 of
+     * a round trip. If a burst takes the end of a round on an idle link, nothing reveals it until a probe passes.
      */
     static long drawLossDelayNanos(RandomGenerator random, Path path, int packetCount, int groupSize) {
-        long roundNanos =
-                packetCount == 1 ? path.roundTripNanos * 3 / 2 + MAX_ACK_DELAY_NANOS : path.roundTripNanos * 9 / 8;
-        for (int missingCount = packetCount, roundCount = 0; ; roundCount++) {
+        long delayNanos = 0;
+        for (int missingCount = packetCount; missingCount > 0; ) {
             int sentCount = missingCount;
+            boolean tailLost = false;
             missingCount = 0;
             for (int first = 0; first < sentCount; first += groupSize) {
                 int memberCount = Math.min(groupSize, sentCount - first);
-                int lostCount = drawLostCount(random, path, memberCount + 1);
+                long lostPackets = drawLostPackets(random, path, memberCount + 1);
+                int lostCount = Long.bitCount(lostPackets);
                 missingCount += lostCount > 1 ? Math.min(lostCount, memberCount) : 0;
+                tailLost = lostPackets >>> (memberCount - 1) == 0b11;
             }
-            if (missingCount == 0) {
-                return roundCount * roundNanos;
+            if (tailLost && !path.busy) {
+                delayNanos += drawProbeDelayNanos(random, path);
+                // The count included the last packet, which the probe replaces, and its parity.
+                missingCount = Math.max(0, missingCount - 2);
             }
+            delayNanos += missingCount > 0 ? path.roundTripNanos * 9 / 8 : 0;
         }
+        return delayNanos;
     }
 
-    /** Runs a two-state Markov chain over the packets. The first draw mostly shows that none is lost. */
-    private static int drawLostCount(RandomGenerator random, Path path, int packetCount) {
-        double stayLost = path.meanBurstLength > 1 ? 1 - 1 / path.meanBurstLength : path.lossRate;
+    /** A probe and its parity packet follow a lost packet, so they are in the same burst unless it has ended. */
+    private static long drawProbeDelayNanos(RandomGenerator random, Path path) {
+        double bothLost = path.getStayLostProbability() * path.getStayLostProbability();
+        long timeoutNanos = path.roundTripNanos + PROBE_MARGIN_NANOS;
+        long delayNanos = timeoutNanos;
+        while (random.nextDouble() < bothLost) {
+            timeoutNanos = Math.min(2 * timeoutNanos, MAX_PROBE_INTERVAL_NANOS);
+            delayNanos += timeoutNanos;
+        }
+        return delayNanos;
+    }
+
+    /**
+     * Runs a two-state Markov chain over the packets, and returns a bit for each lost one. The first draw mostly shows
+     * that none is lost.
+     */
+    private static long drawLostPackets(RandomGenerator random, Path path, int packetCount) {
+        double stayLost = path.getStayLostProbability();
         double becomeLost = path.lossRate * (1 - stayLost) / (1 - path.lossRate);
         double quantile = random.nextDouble();
         double noLossYet = 1 - path.lossRate;
@@ -63,14 +88,18 @@ final class PacketModel {
             noLossYet *= 1 - becomeLost;
             index++;
         }
-        int lostCount = 0;
+        long lostPackets = 0;
         for (boolean lost = true; index < packetCount; index++) {
-            lostCount += lost ? 1 : 0;
+            lostPackets |= lost ? 1L << index : 0;
             lost = random.nextDouble() < (lost ? stayLost : becomeLost);
         }
-        return lostCount;
+        return lostPackets;
     }
 
-    /** One direction of a link. The fields are those of {@link NodeConditions}. */
-    record Path(double lossRate, double meanBurstLength, long roundTripNanos) {}
+    /** One direction of a link. On a {@code busy} one, other messages follow soon. */
+    record Path(double lossRate, double meanBurstLength, long roundTripNanos, boolean busy) {
+        private double getStayLostProbability() {
+            return meanBurstLength > 1 ? 1 - 1 / meanBurstLength : lossRate;
+        }
+    }
 }

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
@@ -23,6 +24,13 @@ final class SimulatedLink implements Link {
     private static final int INITIAL_WINDOW_BYTES = 200 * PacketModel.PAYLOAD_BYTES;
     private static final int MAX_WINDOW_BYTES = 1 << 28;
     private static final int ROUND_TRIP_SMOOTHING_DIVISOR = 8;
+
+    /** The time that both ends together need to wake up for a message, and to encrypt, decrypt and decode it. */
+    private static final long PROCESSING_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** QUIC's smoothed round trip exceeds the propagation delay by this much. */
+    private static final long ROUND_TRIP_BIAS_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
+
     private static final long KEEPALIVE_NANOS = KEEPALIVE_INTERVAL.toNanos();
     private static final long SILENCE_NANOS = SILENCE_TIMEOUT.toNanos();
 
@@ -47,6 +55,10 @@ final class SimulatedLink implements Link {
     private boolean closed;
     private long lastSendNanos;
     private long lastControlArrivalNanos;
+
+    /** A virtual clock that each message advances by half a round trip. */
+    private long activityNanos;
+
     private @Nullable Outage outage;
 
     /** Messages that arrived before the handshake finished or during a partition, and will be retransmitted. */
@@ -87,7 +99,7 @@ final class SimulatedLink implements Link {
 
     @Override
     public long getRoundTripNanos() {
-        return roundTripNanos + 1000L * smoothedCoreWaitMicros;
+        return roundTripNanos + ROUND_TRIP_BIAS_NANOS + 1000L * smoothedCoreWaitMicros;
     }
 
     @Override
@@ -160,7 +172,10 @@ final class SimulatedLink implements Link {
     /** Carries a message whose last byte leaves the uplink at {@code departureNanos}. */
     void propagate(Delivery delivery, long departureNanos) {
         int packetCount = PacketModel.getPacketCount(delivery.sizeBytes);
-        long arrivalNanos = departureNanos + roundTripNanos / 2 + drawLossDelayNanos(packetCount);
+        long arrivalNanos = departureNanos
+                + roundTripNanos / 2
+                + PROCESSING_NANOS
+                + drawLossDelayNanos(packetCount, recordActivity(departureNanos));
         if (process.core instanceof SharedCore core) {
             delivery.coreWaitMicros = (int) (core.getBacklogNanos() / 1000);
             core.addWork(packetCount);
@@ -175,8 +190,8 @@ final class SimulatedLink implements Link {
         process.events.post(remoteShardIndex, delivery, arrivalNanos);
     }
 
-    long drawLossDelayNanos(int packetCount) {
-        PacketModel.Path path = new PacketModel.Path(lossRate, process.uplink.lossBurstLength, roundTripNanos);
+    long drawLossDelayNanos(int packetCount, boolean busy) {
+        PacketModel.Path path = new PacketModel.Path(lossRate, process.uplink.lossBurstLength, roundTripNanos, busy);
         return PacketModel.drawLossDelayNanos(
                 process.networkRandom, path, packetCount, process.uplink.getParityGroupSize());
     }
@@ -252,6 +267,14 @@ final class SimulatedLink implements Link {
 
     private boolean isInboundBlocked() {
         return process.node.network.isBlocked(remoteNode, process.node);
+    }
+
+    /** Counts a message, and returns whether the link is busy: more are queued, or at least two have just left. */
+    private boolean recordActivity(long departureNanos) {
+        int stepNanos = roundTripNanos / 2;
+        boolean busy = queuedBytes > 0 || activityNanos > departureNanos - stepNanos;
+        activityNanos = Math.clamp(activityNanos, departureNanos - roundTripNanos, departureNanos) + stepNanos;
+        return busy;
     }
 
     /** The congestion window doubles in each round trip that fills half of it, and never shrinks. */

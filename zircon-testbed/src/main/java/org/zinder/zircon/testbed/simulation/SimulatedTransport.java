@@ -62,7 +62,7 @@ final class SimulatedTransport implements Transport {
 
     @Override
     public int getUplinkBytesPerSecond() {
-        return (int) Math.min(Integer.MAX_VALUE, process.node.getConditions().uplinkBytesPerSecond());
+        return (int) (Uplink.PACED_SHARE * process.node.getConditions().uplinkBytesPerSecond());
     }
 
     @Override

@@ -23,6 +23,9 @@ final class Uplink {
     /** A chunk is refused while this many bytes wait in all flows. */
     static final int MAX_QUEUED_BYTES = 16 << 20;
 
+    /** The transport paces at this share of the uplink. A chunk after an idle time leaves at the full rate. */
+    static final double PACED_SHARE = 0.95;
+
     private static final int MAX_SHORT_GROUP_BACKLOG_BYTES = 80_000;
     private static final long NO_TUNNEL = Long.MIN_VALUE;
 
@@ -111,9 +114,10 @@ final class Uplink {
     private void transmitChunk(SimulatedLink link, Delivery delivery) {
         long durationNanos = chargeTransmission(link, delivery);
         long earliestNanos = process.getNanoTime() + repairUploads.yieldUplink(durationNanos);
-        busyUntilNanos = Math.max(busyUntilNanos, earliestNanos) + durationNanos;
+        long startNanos = Math.max(busyUntilNanos, earliestNanos);
+        busyUntilNanos = startNanos + (long) (durationNanos / PACED_SHARE);
         delivery.serializationNanos = (int) durationNanos;
-        link.propagate(delivery, busyUntilNanos);
+        link.propagate(delivery, startNanos + durationNanos);
     }
 
     private double getWireBytes(SimulatedLink link, Delivery delivery) {

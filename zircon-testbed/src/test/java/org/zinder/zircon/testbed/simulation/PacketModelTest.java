@@ -22,9 +22,24 @@ class PacketModelTest {
         assertThat(measureDelayedShare(0.03, 3, 1)).isCloseTo(0.03 * 2 / 3, Percentage.withPercentage(5));
     }
 
+    /** {@code TransportBenchmark} measured 359 and 480 ms. Without probe timeouts the model gives 112 ms. */
+    @Test
+    void burstAtTheEndOfChunkCostsSeveralRoundTripsAtP99() {
+        SplittableRandom random = new SplittableRandom(1);
+        PacketModel.Path path = new PacketModel.Path(0.03, 3, 100_000_000, false);
+
+        long[] delaysNanos = IntStream.range(0, SAMPLE_COUNT)
+                .mapToLong(_ -> PacketModel.drawLossDelayNanos(random, path, 24, PacketModel.SHORT_GROUP_SIZE))
+                .sorted()
+                .toArray();
+
+        assertThat(delaysNanos[SAMPLE_COUNT * 9 / 10]).isBetween(100_000_000L, 120_000_000L);
+        assertThat(delaysNanos[SAMPLE_COUNT * 99 / 100]).isBetween(250_000_000L, 500_000_000L);
+    }
+
     private static double measureDelayedShare(double lossRate, double meanBurstLength, int packetCount) {
         SplittableRandom random = new SplittableRandom(1);
-        PacketModel.Path path = new PacketModel.Path(lossRate, meanBurstLength, 100_000_000);
+        PacketModel.Path path = new PacketModel.Path(lossRate, meanBurstLength, 100_000_000, false);
         return IntStream.range(0, SAMPLE_COUNT)
                 .map(_ -> Long.signum(
                         PacketModel.drawLossDelayNanos(random, path, packetCount, PacketModel.SHORT_GROUP_SIZE)))
