@@ -55,6 +55,7 @@ final class CodecPair {
         } catch (Exception e) {
             socket.pipeline().fireExceptionCaught(e);
         }
+        WakeupCoalescer.getCurrent().setDelayRequested(!link.isLocal() && link.getPartialBytes() > 0);
         // TLS advances when the batch ends, and the next datagram may need the keys that this one yields.
         if (!link.isOpen()) {
             endBatch();

@@ -39,10 +39,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
         link.chargeMessage();
         switch (DatagramFrame.decode(frame)) {
             case DatagramFrame.Keepalive() -> {}
-            case DatagramFrame.Probe probe ->
+            case DatagramFrame.Probe probe -> {
+                WakeupCoalescer.getCurrent().suspend();
                 train.recordProbe(
                                 probe, System.nanoTime(), linkContext.monitor().getEventLoopLagNanos())
                         .ifPresent(bytesPerSecond -> link.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond)));
+            }
             case DatagramFrame.ProbeResult(int bytesPerSecond) ->
                 linkContext.estimator().recordResult(link, bytesPerSecond);
         }
