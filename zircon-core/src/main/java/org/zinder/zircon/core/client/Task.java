@@ -246,8 +246,12 @@ final class Task implements Cancellable {
         }
         Window window = latest.window == null ? tunnel.fetchWindow : latest.window;
         long expectedNanos = Math.max(tunnel.getTargetLatencyNanos(window), window.getRecentLatencyNanos() * 5 / 4);
-        // Tunnels share the downlink unevenly, so a request may wait for twice the mean.
-        expectedNanos = Math.max(expectedNanos, 2 * tunnel.downlink.estimateDrainNanos());
+        long drainNanos = tunnel.downlink.estimateDrainNanos();
+        if (drainNanos > 0) {
+            // Tunnels share the downlink unevenly, so a request may wait for twice the mean. The latest answers show
+            // the queue that it joined, which may have been longer than the current one.
+            expectedNanos = Math.max(expectedNanos, 2 * Math.max(drainNanos, window.getRecentLatencyNanos()));
+        }
         return latest.sentAtNanos + (expectedNanos + BULK_HEDGE_SLACK_NANOS) * attempts.size() * getDelayFactor();
     }
 
