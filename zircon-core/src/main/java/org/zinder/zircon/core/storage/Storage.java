@@ -76,6 +76,7 @@ public final class Storage {
 
     /** Called at every greedy hop of a fetch. Calls back with null, possibly inside this call, if it has no copy. */
     public void readLocalChunk(ChunkKey key, Consumer<@Nullable Chunk> callback) {
+        counters.increment(Counters.Event.ROUTED_FETCHES);
         if (views.getView().isNear(key.getLocation())) {
             handler.readChunk(
                     key, answer -> callback.accept(answer instanceof FetchResult.Found(Chunk chunk) ? chunk : null));

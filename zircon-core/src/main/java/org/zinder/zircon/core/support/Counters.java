@@ -14,6 +14,8 @@ public final class Counters {
         DIALS,
         DIAL_FAILURES,
         ROUTED_REQUESTS,
+        /** The routed requests that are fetches. Over the hits of stores and caches, they give the mean hop count. */
+        ROUTED_FETCHES,
         REFUSED_REQUESTS,
         REROUTED_REQUESTS,
         INVALID_ANSWERS,

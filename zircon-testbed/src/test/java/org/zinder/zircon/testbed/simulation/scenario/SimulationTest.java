@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +68,17 @@ class SimulationTest {
         // Only a hedged request can find the entry of its first attempt.
         assertThat(report.nodeCounters().get("cache_hits")).isLessThan(report.tracedFetchCount() - report.fetchCount());
         assertThat(report.meanHopCount()).isGreaterThanOrEqualTo(1);
+    }
+
+    @Test
+    void nodeCountersGiveTheTracedHopCount() {
+        SimulationReport report = runSteady(100, _ -> {});
+
+        long endedCount = Stream.of("store_hits", "cache_hits", "coalesced_requests", "coordinated_fetches")
+                .mapToLong(report.nodeCounters()::get)
+                .sum();
+        assertThat((double) report.nodeCounters().get("routed_fetches") / endedCount)
+                .isCloseTo(report.meanHopCount(), Percentage.withPercentage(2));
     }
 
     @Test
