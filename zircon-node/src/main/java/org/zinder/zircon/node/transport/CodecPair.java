@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -45,8 +46,25 @@ final class CodecPair {
         codecs.add(socket.pipeline().addLast(dialerCodec).lastContext());
     }
 
-    /** QUIC identifies a path by both addresses, so the recipient is always the bound address, even a wildcard. */
+    /**
+     * Netty sends to the sender of the last datagram, even one that QUIC discarded. After such a datagram from another
+     * address this restores the previous one, or anyone who knows a link's id could redirect the link.
+     */
     void read(QuicLink link, ByteBuf datagram, InetSocketAddress sender) {
+        if (!link.isOpen() || sender.equals(link.getChannel().remoteSocketAddress())) {
+            readUnchecked(link, datagram, sender);
+            return;
+        }
+        SocketAddress previousAddress = link.getChannel().remoteSocketAddress();
+        long packetCount = link.countReceivedPackets();
+        readUnchecked(link, datagram, sender);
+        if (link.countReceivedPackets() == packetCount && previousAddress instanceof InetSocketAddress previous) {
+            readUndecryptable(link, previous);
+        }
+    }
+
+    /** QUIC identifies a path by both addresses, so the recipient is always the bound address, even a wildcard. */
+    private void readUnchecked(QuicLink link, ByteBuf datagram, InetSocketAddress sender) {
         isBatchOpen = true;
         isBatchUrgent |= link.isLocal();
         ChannelHandlerContext codec = link.isInbound() ? codecs.getFirst() : codecs.getLast();
@@ -67,11 +85,15 @@ final class CodecPair {
      * cost a round trip. This makes it look, with a datagram that QUIC discards as undecryptable.
      */
     void pollHandshake(QuicLink link) {
+        readUndecryptable(link, link.getRemoteAddress());
+    }
+
+    private void readUndecryptable(QuicLink link, InetSocketAddress sender) {
         ByteBuf datagram = socket.alloc()
                 .directBuffer(POLL_BYTES)
                 .writeByte(SHORT_HEADER_FLAGS)
                 .writeLong(link.getId());
-        read(link, datagram.writeZero(POLL_BYTES - datagram.writerIndex()), link.getRemoteAddress());
+        readUnchecked(link, datagram.writeZero(POLL_BYTES - datagram.writerIndex()), sender);
     }
 
     void onReadComplete() {

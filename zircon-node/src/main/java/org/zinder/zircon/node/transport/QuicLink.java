@@ -326,6 +326,11 @@ final class QuicLink implements Link {
         return group != null && group.source.equals(source);
     }
 
+    /** Counts the packets that QUIC has authenticated. This costs a native call. */
+    long countReceivedPackets() {
+        return getChannel().collectStats().getNow() instanceof QuicConnectionStats statistics ? statistics.recv() : 0;
+    }
+
     /**
      * An upper bound of the stream data that QUIC holds behind a missing packet. Acknowledgements and frame headers
      * count too, because Netty reports no buffer sizes.

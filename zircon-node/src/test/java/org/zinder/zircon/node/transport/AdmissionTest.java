@@ -14,6 +14,7 @@ import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collections;
@@ -23,16 +24,21 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.node.identity.Credentials;
 import org.zinder.zircon.node.identity.ForgedCredentials;
 import org.zinder.zircon.node.transport.TestNetwork.Node;
 
 class AdmissionTest {
     private static final long ACCEPTOR_ID = 0x0102030405060700L;
+    private static final int FORGED_BYTES = 777;
 
     private final TestNetwork network = new TestNetwork();
 
@@ -63,13 +69,7 @@ class AdmissionTest {
     @Test
     void hostWithoutInviteGetsNoReply() throws Exception {
         Set<InetSocketAddress> recipients = Collections.synchronizedSet(new HashSet<>());
-        Node acceptor = network.startNode(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-                recipients.add(((DatagramPacket) message).recipient());
-                var unused = context.write(message, promise);
-            }
-        });
+        Node acceptor = network.startNode(createRecipientRecorder(recipients));
         InetSocketAddress address = acceptor.transport().getLocalAddress();
         byte[] validId = new Admission(acceptor.credentials().getAdmissionSecret()).createInitialId(ACCEPTOR_ID);
         Random random = new Random(1);
@@ -90,6 +90,38 @@ class AdmissionTest {
         network.connect(member, acceptor);
         take(acceptor.accepted());
         assertThat(Set.copyOf(recipients)).containsExactly(member.transport().getLocalAddress());
+    }
+
+    @Test
+    void forgedDatagramWithALinksIdDoesNotRedirectTheLink() throws Exception {
+        Set<InetSocketAddress> recipients = Collections.synchronizedSet(new HashSet<>());
+        AtomicBoolean isForging = new AtomicBoolean();
+        CompletableFuture<Boolean> forgeryArrived = new CompletableFuture<>();
+        Node acceptor = network.startNode(createRecipientRecorder(recipients), new DatagramFilter(datagram -> {
+            boolean isForged = isForging.get() && datagram.readableBytes() == FORGED_BYTES;
+            if (isForged) {
+                forgeryArrived.complete(true);
+            }
+            return isForged || !isForging.get();
+        }));
+        Node member = network.startNode();
+        TestNetwork.LinkEnd memberEnd = network.connect(member, acceptor);
+        TestNetwork.LinkEnd acceptorEnd = take(acceptor.accepted());
+        Message message = TestNetwork.createFrame(1, 100);
+
+        try (DatagramSocket stranger = new DatagramSocket(TestNetwork.ANY_PORT)) {
+            // The member's datagrams are dropped from now on, because each would restore the link's address.
+            network.run(() -> isForging.set(true));
+            ByteBuffer forged =
+                    ByteBuffer.allocate(FORGED_BYTES).put((byte) 0x40).putLong(((QuicLink) acceptorEnd.link).getId());
+            send(stranger, acceptor.transport().getLocalAddress(), forged.array());
+            TestNetwork.await(forgeryArrived);
+            network.send(acceptorEnd, TrafficClass.CONTROL, List.of(message));
+
+            assertThat(take(memberEnd.messages)).isEqualTo(message);
+            assertThat(Set.copyOf(recipients))
+                    .containsExactly(member.transport().getLocalAddress());
+        }
     }
 
     @Test
@@ -151,6 +183,16 @@ class AdmissionTest {
         for (int index = 0; index < dialCount; index++) {
             assertThat(take(results)).isTrue();
         }
+    }
+
+    private static ChannelOutboundHandlerAdapter createRecipientRecorder(Set<InetSocketAddress> recipients) {
+        return new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                recipients.add(((DatagramPacket) message).recipient());
+                var unused = context.write(message, promise);
+            }
+        };
     }
 
     private static ByteBuf createInitial(int version, byte[] destinationId) {
