@@ -22,6 +22,22 @@ sender's peers. The count is of sealed requests, so a fetch that is sent again c
 My first plants were in `FetchCoordinator` and were never reported. At 32 nodes the last hop nearly always holds the
 chunk, so that class probably did not run. A plant needs a positive control too.
 
+## Six days of disk history instead of two
+
+Accepted for replica counts, with a reservation for repair traffic. If the starting disks held too many copies, their
+count would fall and repair would rise during a long run. `simulate steady --load 0.01 --nodes 400`, stopped after 10 hours, with
+the change applied to 2622141:
+
+| Seed | Mean copies of sampled keys: at the start; range of 2 h means | Repair in hours 0 to 4, kB/s | In hours 4 to 10 |
+|---|---|---|---|
+| 1 | 17.4; 17.1 to 17.4 | 26.2 | 27.1 |
+| 2 | 17.7; 17.4 to 17.7 | 30.8 | 37.2 |
+| 3 | 17.4; 17.5 to 18.1 | 36.8 | 45.4 |
+| The author's, 500 nodes | | 38.5 | 41.1 |
+
+The count is stationary. Repair rose in all four runs, by 14% on average, although a model with unbounded disks predicted
+that the history errs toward more traffic. These networks are small and noisy, but a run of four hours may understate repair.
+
 ## The benchmark and the history checker
 
 Read for checks that cannot fail and for miscounts. Percentiles are nearest-rank, failures rank above every latency,
