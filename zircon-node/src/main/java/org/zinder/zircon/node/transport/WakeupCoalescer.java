@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 final class WakeupCoalescer implements SelectStrategy {
     /** The most that a datagram, a timer or a task is delayed. It must be less than the pacer's burst. */
-    static final Duration DELAY = Duration.ofMillis(4);
+    static final Duration DELAY = Duration.ofMillis(2);
 
     /** Longer than the gap between two probes of a train. */
     static final Duration SUSPENSION = Duration.ofMillis(20);
