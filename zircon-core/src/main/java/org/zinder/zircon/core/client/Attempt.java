@@ -31,4 +31,8 @@ final class Attempt {
         this.sentAtNanos = sentAtNanos;
         this.window = window;
     }
+
+    boolean isBulkFetch() {
+        return window == tunnel.fetchWindow;
+    }
 }

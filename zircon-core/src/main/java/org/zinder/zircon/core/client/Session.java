@@ -41,6 +41,7 @@ final class Session implements ChunkSession {
     private final Deque<Task> urgentQueue = new ArrayDeque<>(2);
 
     private final Deque<Task> bulkQueue = new ArrayDeque<>(0);
+    private final WorkStealer workStealer = new WorkStealer();
     private final Alarm stallAlarm;
     private long progressAtNanos;
 
@@ -117,6 +118,17 @@ final class Session implements ChunkSession {
         return task;
     }
 
+    void onAnswered(Attempt attempt) {
+        if (shared || !attempt.isBulkFetch()) {
+            return;
+        }
+        workStealer.recordAnswer(attempt, host.scheduler().getNanoTime());
+        // Behind a full downlink, a duplicate delays the original.
+        if (!hasQueuedTasks() && attempt.tunnel.downlink.estimateDrainNanos() == 0) {
+            workStealer.stealTasks(tasks, this::sendDuplicate);
+        }
+    }
+
     void onTaskFinished(Task task) {
         tasks.remove(task);
     }
@@ -173,6 +185,11 @@ final class Session implements ChunkSession {
         client.countAttempt(task.getAttemptCount() > 0);
         task.sendThrough(tunnel);
         return true;
+    }
+
+    private void sendDuplicate(Task task, Tunnel tunnel) {
+        client.countAttempt(true);
+        task.sendThrough(tunnel);
     }
 
     private void checkProgress() {

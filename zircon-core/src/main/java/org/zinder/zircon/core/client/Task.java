@@ -113,6 +113,17 @@ final class Task implements Cancellable {
         return containsTunnel(openAttempts, tunnel);
     }
 
+    /** The tunnel of this task's only attempt, if that is an open bulk fetch that any other tunnel may repeat. */
+    @Nullable
+    Tunnel findStealableTunnel() {
+        return attempts.size() == 1
+                        && !openAttempts.isEmpty()
+                        && plan.path() == Path.ANY_EXIT
+                        && attempts.getFirst().isBulkFetch()
+                ? attempts.getFirst().tunnel
+                : null;
+    }
+
     /** The window that this task occupies in {@code tunnel}. Counting replicas transfers no chunk and needs none. */
     @Nullable
     Window getWindow(Tunnel tunnel) {
@@ -143,6 +154,7 @@ final class Task implements Cancellable {
         openAttempts.remove(attempt);
         if (plan.isFinal().test(answer)) {
             finish(answer, attempt.allowedColors);
+            session.onAnswered(attempt);
         } else if (attempts.size() < MAX_ATTEMPTS) {
             // A broken tunnel says nothing about the key's neighborhood, so that retry is immediate.
             retryAtNanos = scheduler.getNanoTime()

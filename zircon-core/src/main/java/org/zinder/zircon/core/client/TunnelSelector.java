@@ -13,7 +13,7 @@ final class TunnelSelector {
     private static final double WINDOW_NANOS = 900e6;
 
     /** The wait that one request ahead in the tunnel adds: a chunk on a 20 Mbit/s uplink. */
-    private static final double REQUEST_NANOS = 14e6;
+    static final double REQUEST_NANOS = 14e6;
 
     /** Makes a tunnel that the task has tried, or that is late, the last resort. */
     private static final double AVOIDANCE_NANOS = 2e9;
