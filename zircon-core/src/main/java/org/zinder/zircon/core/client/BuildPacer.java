@@ -23,10 +23,10 @@ final class BuildPacer {
 
     private static final double BUILDS_PER_SECOND = 1;
 
-    /** The intervals between routine and between urgent builds on an overloaded host. */
-    private static final Duration OVERLOADED_BUILD_INTERVAL = Duration.ofSeconds(45);
+    /** On an overloaded host a build waits longer for each tunnel or failure, so nodes with few get theirs first. */
+    private static final Duration OVERLOADED_DELAY_PER_TUNNEL = Duration.ofSeconds(8);
 
-    private static final Duration OVERLOADED_URGENT_BUILD_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration OVERLOADED_URGENT_DELAY_PER_TUNNEL = Duration.ofSeconds(1);
 
     private final Scheduler scheduler;
     private final Alarm retryAlarm;
@@ -57,8 +57,11 @@ final class BuildPacer {
         return waitNanos > 0;
     }
 
-    boolean tryAcquire(boolean urgent) {
-        if (!throttle.tryAcquire(urgent ? OVERLOADED_URGENT_BUILD_INTERVAL : OVERLOADED_BUILD_INTERVAL, retryAlarm)) {
+    /** {@code tunnelCount} includes stalled tunnels and running builds. */
+    boolean tryAcquire(boolean urgent, int tunnelCount) {
+        Duration delayPerTunnel = urgent ? OVERLOADED_URGENT_DELAY_PER_TUNNEL : OVERLOADED_DELAY_PER_TUNNEL;
+        int delayCount = tunnelCount + Math.min(consecutiveFailureCount, MAX_PARALLEL_FAILURES);
+        if (!throttle.tryAcquire(delayPerTunnel.multipliedBy(delayCount), retryAlarm)) {
             return false;
         }
         if (!budget.tryAcquire()) {

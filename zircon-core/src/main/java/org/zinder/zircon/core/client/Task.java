@@ -251,10 +251,11 @@ final class Task implements Cancellable {
         }
         Attempt latest = attempts.getLast();
         Tunnel tunnel = latest.tunnel;
+        long startNanos = latest.sentAtNanos + tunnel.getLagAllowanceNanos();
         if (!isBulk()) {
             // A long round trip to the exit suggests slow links, on which greedy routing takes longer too.
             long roundTripNanos = tunnel.getRoundTripNanos();
-            return latest.sentAtNanos + roundTripNanos + Math.max(INTERACTIVE_HEDGE_NANOS, roundTripNanos * 3 / 2);
+            return startNanos + roundTripNanos + Math.max(INTERACTIVE_HEDGE_NANOS, roundTripNanos * 3 / 2);
         }
         Window window = latest.window == null ? tunnel.fetchWindow : latest.window;
         long expectedNanos = Math.max(tunnel.getTargetLatencyNanos(window), window.getRecentLatencyNanos() * 5 / 4);
@@ -264,7 +265,7 @@ final class Task implements Cancellable {
             // the queue that it joined, which may have been longer than the current one.
             expectedNanos = Math.max(expectedNanos, 2 * Math.max(drainNanos, window.getRecentLatencyNanos()));
         }
-        return latest.sentAtNanos + (expectedNanos + BULK_HEDGE_SLACK_NANOS) * attempts.size() * getDelayFactor();
+        return startNanos + (expectedNanos + BULK_HEDGE_SLACK_NANOS) * attempts.size() * getDelayFactor();
     }
 
     private void finish(Answer answer, ColorSet colors) {

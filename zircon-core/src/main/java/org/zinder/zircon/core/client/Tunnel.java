@@ -4,7 +4,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
@@ -24,6 +26,9 @@ final class Tunnel implements Channel.Listener {
     private static final long SILENCE_SLACK_NANOS = 100_000_000;
     private static final long BROKEN_SILENCE_NANOS = 4_000_000_000L;
 
+    /** A round trip waits for a processor about 8 times, mostly for less than the longest recent wait. */
+    private static final int LAGS_PER_ROUND_TRIP = 4;
+
     /** The time for greedy routing, loss recovery and a queue that keeps the slowest link busy. */
     private static final long FETCH_TARGET_NANOS = 900_000_000;
 
@@ -41,6 +46,7 @@ final class Tunnel implements Channel.Listener {
     Session owner;
 
     private final Scheduler scheduler;
+    private final Transport transport;
     private final Channel channel;
     private final Listener listener;
     private final Alarm watchdog;
@@ -71,9 +77,10 @@ final class Tunnel implements Channel.Listener {
         void onCapacityFreed();
     }
 
-    Tunnel(Scheduler scheduler, Channel channel, Downlink downlink, double initialFetchWindow, Listener listener) {
+    Tunnel(Host host, Channel channel, Downlink downlink, double initialFetchWindow, Listener listener) {
         this.downlink = downlink;
-        this.scheduler = scheduler;
+        this.scheduler = host.scheduler();
+        this.transport = host.transport();
         this.channel = channel;
         this.listener = listener;
         this.fetchWindow = new Window(Math.max(1, initialFetchWindow * getGuardSpeed()));
@@ -113,6 +120,11 @@ final class Tunnel implements Channel.Listener {
 
     long getRoundTripNanos() {
         return roundTripNanos;
+    }
+
+    /** The time that waits for the processor may add to a round trip, if the relays lag as this host does. */
+    long getLagAllowanceNanos() {
+        return LAGS_PER_ROUND_TRIP * transport.getLagNanos();
     }
 
     /** How long a receipt has been outstanding. */
@@ -222,7 +234,7 @@ final class Tunnel implements Channel.Listener {
     }
 
     private long getSilenceLimitNanos() {
-        return roundTripNanos + SILENCE_SLACK_NANOS;
+        return roundTripNanos + SILENCE_SLACK_NANOS + getLagAllowanceNanos();
     }
 
     private void checkSilence() {

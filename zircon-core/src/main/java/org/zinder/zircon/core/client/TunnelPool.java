@@ -148,7 +148,7 @@ final class TunnelPool implements Tunnel.Listener {
                 maintenanceAlarm.runWithin(BuildPacer.POLL_INTERVAL);
                 return;
             }
-            if (!pacer.tryAcquire(!hasTwoExitColors())) {
+            if (!pacer.tryAcquire(!hasTwoExitColors(), active.size() + buildingGuards.size())) {
                 return;
             }
             buildingGuards.add(guard);
@@ -248,7 +248,7 @@ final class TunnelPool implements Tunnel.Listener {
         failedGuards.removeIf(failed -> failed == guard || failed.isClosed());
         pacer.recordSuccess();
         everBuilt = true;
-        Tunnel tunnel = new Tunnel(host.scheduler(), channel, downlink, INITIAL_FETCH_WINDOW, this);
+        Tunnel tunnel = new Tunnel(host, channel, downlink, INITIAL_FETCH_WINDOW, this);
         active.add(tunnel);
         expireSurplus();
         scheduleExpiry(tunnel, MEAN_LIFETIME);

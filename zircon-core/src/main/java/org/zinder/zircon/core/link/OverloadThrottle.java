@@ -2,35 +2,64 @@ package org.zinder.zircon.core.link;
 
 import java.time.Duration;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
- * Spaces out one kind of maintenance while the host is overloaded. It never stops the work, so a host that is always
- * overloaded still completes its links.
+ * Delays each step of one kind of maintenance in proportion to the host's lag, so that the work takes the idle
+ * processor time and leaves the rest to fetches. It never stops the work, so a host that is always overloaded still
+ * completes its links.
  */
 public final class OverloadThrottle {
+    /** At this lag a step waits for its nominal delay. Up to {@link Transport#OVERLOAD_LAG} it does not wait. */
+    private static final Duration NOMINAL_LAG = Duration.ofMillis(100);
+
+    /** Once the lag has ended the delay halves in this time, so that the waiting steps do not all start at once. */
+    private static final Duration RECOVERY_HALF_LIFE = Duration.ofSeconds(2);
+
+    /** Below this factor the recovery is over, and no step waits. */
+    private static final double MIN_DELAY_FACTOR = 0.1;
+
     private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(2);
 
     private final Host host;
-    private long permittedAtNanos;
-    private boolean permitted;
+    private double delayFactor;
+    private long updatedAtNanos;
+    private boolean waiting;
+    private long waitingSinceNanos;
+    private double jitter;
 
     public OverloadThrottle(Host host) {
         this.host = host;
     }
 
-    /**
-     * Returns false, and sets {@code retryAlarm}, if the host is overloaded and the last permit is more recent than
-     * {@code minInterval}.
-     */
-    public boolean tryAcquire(Duration minInterval, Alarm retryAlarm) {
+    /** Returns false, and sets {@code retryAlarm}, until the step has waited for its scaled {@code nominalDelay}. */
+    public boolean tryAcquire(Duration nominalDelay, Alarm retryAlarm) {
         long nowNanos = host.scheduler().getNanoTime();
-        if (permitted && host.transport().isOverloaded() && nowNanos - permittedAtNanos < minInterval.toNanos()) {
-            retryAlarm.runWithin(Alarm.addJitter(RECHECK_INTERVAL, host.random()));
-            return false;
+        updateDelayFactor(nowNanos);
+        if (delayFactor < MIN_DELAY_FACTOR) {
+            waiting = false;
+            return true;
         }
-        permitted = true;
-        permittedAtNanos = nowNanos;
-        return true;
+        if (!waiting) {
+            waiting = true;
+            waitingSinceNanos = nowNanos;
+            jitter = host.random().nextDouble(0.5, 1.5);
+        }
+        long remainingNanos = waitingSinceNanos + (long) (jitter * delayFactor * nominalDelay.toNanos()) - nowNanos;
+        waiting = remainingNanos > 0;
+        if (waiting) {
+            retryAlarm.runWithin(Math.min(remainingNanos, (long) (jitter * RECHECK_INTERVAL.toNanos())));
+        }
+        return !waiting;
+    }
+
+    private void updateDelayFactor(long nowNanos) {
+        double excessLagNanos = host.transport().getLagNanos() - Transport.OVERLOAD_LAG.toNanos();
+        double halfLifeCount = (double) (nowNanos - updatedAtNanos) / RECOVERY_HALF_LIFE.toNanos();
+        delayFactor = Math.max(
+                excessLagNanos / NOMINAL_LAG.minus(Transport.OVERLOAD_LAG).toNanos(),
+                delayFactor * StrictMath.pow(0.5, halfLifeCount));
+        updatedAtNanos = nowNanos;
     }
 }

@@ -29,6 +29,9 @@ public final class Peer implements Neighbor, Link.Listener {
     /** Covers the receiver's processing and uplink queue in the acknowledgement timeout. */
     private static final long ACKNOWLEDGEMENT_SLACK_NANOS = 50_000_000;
 
+    /** A request waits at the peer and its answer waits here. This host's lag stands for both. */
+    private static final int LAGS_PER_ROUND_TRIP = 2;
+
     private final PeerTable table;
     private final Scheduler scheduler;
     private final Link link;
@@ -70,9 +73,10 @@ public final class Peer implements Neighbor, Link.Listener {
         return member;
     }
 
+    /** Includes the current waits for the processor, so that no timeout derived from it takes lag for a failure. */
     @Override
     public long getRoundTripNanos() {
-        return link.getRoundTripNanos();
+        return link.getRoundTripNanos() + LAGS_PER_ROUND_TRIP * table.getLagNanos();
     }
 
     @Override

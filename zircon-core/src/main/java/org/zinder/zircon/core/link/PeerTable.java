@@ -168,6 +168,10 @@ public final class PeerTable {
         return queryLimiter;
     }
 
+    long getLagNanos() {
+        return host.transport().getLagNanos();
+    }
+
     void handleMessage(Peer peer, Message message) {
         // A notice describes the store of whichever process holds the member's ring position.
         if (!(peer.isDuplicate() && message instanceof StorageNotice)) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.RepairPolicy;
 import org.zinder.zircon.core.link.Neighbor;
+import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.StorageAnswer;
@@ -40,7 +41,11 @@ final class Puller {
     /** The rest of the capacity is kept for inserts. */
     private static final double MAX_FILL_LEVEL = 0.97;
 
+    /** Copying yields the processor to fetches, unless few copies are left. */
+    private static final Duration OVERLOADED_PULL_DELAY = Duration.ofSeconds(2);
+
     private final RepairContext context;
+    private final OverloadThrottle throttle;
     private final SourceHealth health;
     private final Listener listener;
     private final Alarm alarm;
@@ -64,6 +69,7 @@ final class Puller {
 
     Puller(RepairContext context, SourceHealth health, Listener listener) {
         this.context = context;
+        this.throttle = new OverloadThrottle(context.host());
         this.health = health;
         this.listener = listener;
         this.alarm = context.createAlarm(this::dispatchTasks);
@@ -114,6 +120,9 @@ final class Puller {
                 return false;
             }
             if ((task.sources & available) != 0) {
+                if (paced && !hasFewCopies(task) && !throttle.tryAcquire(OVERLOADED_PULL_DELAY, alarm)) {
+                    return false;
+                }
                 tasks.remove(taskIndex);
                 if (!openPulls.containsKey(task.key) && isStillCovered(task)) {
                     startPull(task, selectSource(task.sources & available));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Neighbor;
+import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -36,7 +37,11 @@ public final class Repair {
     /** A ring that does not settle delays the sync, but repair starts after this long. */
     private static final long MAX_SETTLE_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** A synced node's reconciliation yields the processor to fetches. */
+    private static final Duration OVERLOADED_DELAY = Duration.ofSeconds(20);
+
     private final RepairContext context;
+    private final OverloadThrottle throttle;
     private final RingView ring;
     private final SyncState sync;
     private final SourceHealth health;
@@ -59,6 +64,7 @@ public final class Repair {
 
     public Repair(RepairContext context, RingView ring) {
         this.context = context;
+        this.throttle = new OverloadThrottle(context.host());
         this.ring = ring;
         this.sync = new SyncState(context);
         this.health = new SourceHealth(context.host().scheduler());
@@ -204,6 +210,9 @@ public final class Repair {
         }
         if (!ring.isSettled() && context.getNanoTime() < settleDeadlineNanos) {
             reconcileAlarm.runWithin(settleDeadlineNanos - context.getNanoTime());
+            return;
+        }
+        if (sync.isSynced() && !throttle.tryAcquire(OVERLOADED_DELAY, reconcileAlarm)) {
             return;
         }
         reconcileAlarm.cancel();

@@ -1,7 +1,9 @@
 package org.zinder.zircon.core.ring;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
@@ -45,6 +48,13 @@ final class RingLinks {
 
     private static final double SUGGESTED_DIALS_PER_SECOND = 0.2;
 
+    private static final Duration OVERLOADED_DIAL_DELAY = Duration.ofSeconds(4);
+
+    /** Dials count as replacements for this long after the loss of a neighbor. */
+    private static final Duration REPLACEMENT_DURATION = Duration.ofMinutes(1);
+
+    private static final int MIN_NEIGHBORS_FOR_THROTTLING = Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
+
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
@@ -53,9 +63,16 @@ final class RingLinks {
     private final long location;
     private final Alarm stabilizeAlarm;
     private final Backoff stabilizeBackoff;
+    private final OverloadThrottle throttle;
+    private final Alarm dialAlarm;
+
+    /** The dials of {@link #dialedContacts} that have not started. The dial budgets of the neighbors limit them. */
+    private final Deque<Runnable> queuedDials = new ArrayDeque<>(0);
+
     private final Map<NodeId, Contact> dialedContacts = new LinkedHashMap<>(4);
     private final Map<Peer, TokenBucket> dialBudgetByNeighbor = new HashMap<>(4);
     private List<Peer> neighbors = List.of();
+    private long replacingUntilNanos;
     private int openQueryCount;
     private boolean joined;
     private int nextColorIndex;
@@ -67,6 +84,8 @@ final class RingLinks {
         this.changeListener = changeListener;
         this.lossListener = lossListener;
         this.location = peers.getSelf().getLocation();
+        this.throttle = new OverloadThrottle(host);
+        this.dialAlarm = new Alarm(host.scheduler(), this::startQueuedDials);
         this.stabilizeAlarm = new Alarm(host.scheduler(), this::stabilize);
         this.stabilizeBackoff = new Backoff(MIN_STABILIZE_INTERVAL, MAX_STABILIZE_INTERVAL, host.random());
     }
@@ -95,6 +114,7 @@ final class RingLinks {
         }
         boolean neighbor = neighbors.contains(peer);
         if (neighbor && !peer.isOnRing()) {
+            replacingUntilNanos = host.scheduler().getNanoTime() + REPLACEMENT_DURATION.toNanos();
             selectNeighbors();
             lossListener.accept(peer.getContact());
             queryNodeBeyond(peer.getMember());
@@ -184,6 +204,20 @@ final class RingLinks {
             return;
         }
         dialedContacts.put(contact.id(), contact);
+        queuedDials.addLast(() -> connectNeighbor(contact, dialBudget));
+        startQueuedDials();
+    }
+
+    /** A ring with gaps still routes, so an overloaded host replaces lost neighbors one by one. A join does not wait. */
+    private void startQueuedDials() {
+        boolean replacing = host.scheduler().getNanoTime() < replacingUntilNanos
+                && neighbors.size() >= MIN_NEIGHBORS_FOR_THROTTLING;
+        while (!queuedDials.isEmpty() && (!replacing || throttle.tryAcquire(OVERLOADED_DIAL_DELAY, dialAlarm))) {
+            queuedDials.removeFirst().run();
+        }
+    }
+
+    private void connectNeighbor(Contact contact, TokenBucket dialBudget) {
         dialer.connect(contact, peer -> {
             dialedContacts.remove(contact.id());
             if (peer == null || !peer.isOnRing()) {

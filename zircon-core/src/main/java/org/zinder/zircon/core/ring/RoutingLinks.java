@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
@@ -44,7 +45,8 @@ final class RoutingLinks {
     private static final int MAX_INBOUND_COUNT_PER_OCTAVE = 24;
     private static final Duration FILL_INTERVAL = Duration.ofMillis(200);
     private static final Duration REFILL_DELAY = Duration.ofSeconds(5);
-    private static final Duration OVERLOADED_FILL_INTERVAL = Duration.ofSeconds(45);
+    private static final Duration LOST_BAND_DELAY = Duration.ofMinutes(2);
+    private static final Duration OVERLOADED_FILL_DELAY = Duration.ofSeconds(45);
 
     private final Host host;
     private final PeerTable peers;
@@ -57,6 +59,7 @@ final class RoutingLinks {
     private final OverloadThrottle throttle;
     private final @Nullable Peer[] peersByBand = new Peer[MAX_BAND_COUNT];
     private final BitSet attemptedBands = new BitSet();
+    private final BitSet lostBands = new BitSet();
 
     RoutingLinks(
             Host host, PeerTable peers, Dialer dialer, Router router, RingLinks ringLinks, IntSupplier networkSize) {
@@ -86,10 +89,31 @@ final class RoutingLinks {
             if (band >= 0) {
                 peersByBand[band] = null;
                 peer.release(Interest.ROUTING);
-                attemptedBands.clear(band);
-                fillAlarm.runWithin(Alarm.addJitter(REFILL_DELAY, host.random()));
+                scheduleRefill(band);
             }
         }
+    }
+
+    /**
+     * The other bands route around a lost one, so after a mass failure its dials wait until tunnels and ring links have
+     * been replaced. A node that has lost most bands refills them at once.
+     */
+    private void scheduleRefill(int band) {
+        lostBands.set(band);
+        if (lostBands.cardinality()
+                > Arrays.stream(peersByBand).filter(Objects::nonNull).count()) {
+            attemptedBands.andNot(lostBands);
+            lostBands.clear();
+            fillAlarm.runWithin(Alarm.addJitter(REFILL_DELAY, host.random()));
+            return;
+        }
+        host.scheduler().schedule(Alarm.addJitter(LOST_BAND_DELAY, host.random()), () -> {
+            if (lostBands.get(band)) {
+                lostBands.clear(band);
+                attemptedBands.clear(band);
+                onRingChanged();
+            }
+        });
     }
 
     /** Nearby nodes are exempt: one that has this node as a ring neighbor would dial again forever, and never sync. */
@@ -136,7 +160,7 @@ final class RoutingLinks {
             fillAlarm.runWithin(REFILL_DELAY);
             return;
         }
-        if (!throttle.tryAcquire(OVERLOADED_FILL_INTERVAL, fillAlarm)) {
+        if (!throttle.tryAcquire(OVERLOADED_FILL_DELAY, fillAlarm)) {
             return;
         }
         attemptedBands.set(band);

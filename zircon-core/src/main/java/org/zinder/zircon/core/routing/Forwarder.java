@@ -5,8 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.ResponseListener;
 import org.zinder.zircon.core.message.Answer;
@@ -36,15 +37,17 @@ final class Forwarder {
     /** Inserts wait behind other traffic on this node's uplink, and each rerouted one costs k more copies. */
     private static final long INSERT_TRANSFER_NANOS = 8_000_000_000L;
 
+    private final Transport transport;
     private final NextHopSelector selector;
     private final Counters counters;
     private final TokenBucket rerouteBudget;
     private int openInsertCount;
 
-    Forwarder(Scheduler scheduler, NextHopSelector selector, Counters counters) {
+    Forwarder(Host host, NextHopSelector selector, Counters counters) {
+        this.transport = host.transport();
         this.selector = selector;
         this.counters = counters;
-        this.rerouteBudget = new TokenBucket(scheduler, REROUTE_BURST, REROUTES_PER_SECOND);
+        this.rerouteBudget = new TokenBucket(host.scheduler(), REROUTE_BURST, REROUTES_PER_SECOND);
     }
 
     static TrafficClass getTrafficClass(Operation operation) {
@@ -123,9 +126,12 @@ final class Forwarder {
                     this));
         }
 
+        /** On an overloaded host, maintenance has one open attempt per hop, so it cannot multiply along its path. */
         @Override
         public void onAcknowledgementMissed() {
-            reroute();
+            if (route.operation() instanceof Operation.OnChunk || !transport.isOverloaded()) {
+                reroute();
+            }
         }
 
         @Override

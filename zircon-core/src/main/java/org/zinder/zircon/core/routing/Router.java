@@ -48,12 +48,6 @@ public final class Router {
     /** With this many links ahead, a detour through the previous hop's next best peer is faster than waiting. */
     private static final int MAX_BACKLOGGED_LINKS = 10;
 
-    /**
-     * The share of maintenance requests that an overloaded hop refuses. It exceeds the share that the forwarder may
-     * reroute, so a request has less than one successor per hop however long its path (journal/full-scale-run.md).
-     */
-    private static final double OVERLOADED_REFUSAL_PROBABILITY = 0.5;
-
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(8);
 
     private final Host host;
@@ -76,9 +70,7 @@ public final class Router {
         this.destination = destination;
         this.counters = counters;
         this.forwarder = new Forwarder(
-                host.scheduler(),
-                new NextHopSelector(peers.getRoutingTable(), networkSize, settings.replicaCount()),
-                counters);
+                host, new NextHopSelector(peers.getRoutingTable(), networkSize, settings.replicaCount()), counters);
         this.cache = new PathCache(host, settings.pathCacheBytes(), counters);
     }
 
@@ -145,14 +137,7 @@ public final class Router {
                 && (sender.getMember().role() != Role.READER || !(route.operation() instanceof Operation.OnChunk))
                 && servedRequestCount < MAX_SERVED_REQUESTS
                 && sender.addServedRequests(0) < MAX_SERVED_REQUESTS_PER_PEER
-                && (!(route.operation() instanceof Operation.Fetch) || canSendChunkSoon(sender))
-                && !shouldShed(route.operation());
-    }
-
-    private boolean shouldShed(Operation operation) {
-        return !(operation instanceof Operation.OnChunk)
-                && host.transport().isOverloaded()
-                && host.random().nextDouble() < OVERLOADED_REFUSAL_PROBABILITY;
+                && (!(route.operation() instanceof Operation.Fetch) || canSendChunkSoon(sender));
     }
 
     private boolean canSendChunkSoon(Peer receiver) {

@@ -35,10 +35,10 @@ final class SpareLinks {
     private static final Duration MAX_WAIT = Duration.ofSeconds(3);
     private static final Duration BUDGET_POLL_INTERVAL = Duration.ofSeconds(1);
 
-    /** The intervals between samples on an overloaded host, without and with a tunnel that waits for a spare. */
-    private static final Duration OVERLOADED_SAMPLE_INTERVAL = Duration.ofSeconds(20);
+    /** The delays of a sample on an overloaded host, without and with a tunnel that waits for a spare. */
+    private static final Duration OVERLOADED_SAMPLE_DELAY = Duration.ofSeconds(20);
 
-    private static final Duration OVERLOADED_DEMANDED_SAMPLE_INTERVAL = Duration.ofSeconds(3);
+    private static final Duration OVERLOADED_DEMANDED_SAMPLE_DELAY = Duration.ofSeconds(3);
 
     private final Host host;
     private final PeerTable peers;
@@ -125,7 +125,7 @@ final class SpareLinks {
             return;
         }
         if (!throttle.tryAcquire(
-                waiters.isEmpty() ? OVERLOADED_SAMPLE_INTERVAL : OVERLOADED_DEMANDED_SAMPLE_INTERVAL, alarm)) {
+                waiters.isEmpty() ? OVERLOADED_SAMPLE_DELAY : OVERLOADED_DEMANDED_SAMPLE_DELAY, alarm)) {
             return;
         }
         sampling = true;

@@ -50,6 +50,7 @@ public final class LinkFixture {
 
     private final Map<InetSocketAddress, Member> membersByAddress = new HashMap<>();
     private Consumer<Peer> peerListener = _ -> {};
+    private Duration lag = Duration.ZERO;
 
     public LinkFixture() {
         peers.advertiseReachability(Reachability.DIRECT);
@@ -57,6 +58,10 @@ public final class LinkFixture {
 
     public void setPeerListener(Consumer<Peer> peerListener) {
         this.peerListener = peerListener;
+    }
+
+    public void setLag(Duration lag) {
+        this.lag = lag;
     }
 
     public Contact addRemoteNode(Color color) {
@@ -112,6 +117,11 @@ public final class LinkFixture {
 
         @Override
         public void punchHole(InetSocketAddress address) {}
+
+        @Override
+        public long getLagNanos() {
+            return lag.toNanos();
+        }
 
         @Override
         public int countBackloggedLinks() {

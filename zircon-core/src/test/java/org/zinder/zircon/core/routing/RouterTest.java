@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.link.LinkFixture;
@@ -47,5 +48,53 @@ class RouterTest {
         router.routeFromExit(INSERT, ColorSet.ALL, answers::add);
 
         assertThat(silentPeer.getPendingRequestCount()).isOne();
+    }
+
+    @Test
+    void laggingHostWaitsLongerBeforeItReroutesAFetch() {
+        List<Peer> silentPeers = connectSilentPeers();
+        fixture.setLag(Duration.ofMillis(200));
+        router.routeFromExit(
+                new Operation.Fetch(Chunk.of(new byte[Chunk.SIZE_BYTES]).getKey()), ColorSet.ALL, _ -> {});
+
+        fixture.scheduler.runFor(Duration.ofMillis(500));
+        assertThat(countPendingRequests(silentPeers)).isOne();
+        assertThat(silentPeers).noneMatch(Peer::isSuspected);
+
+        fixture.scheduler.runFor(Duration.ofMillis(200));
+        assertThat(countPendingRequests(silentPeers)).isEqualTo(2);
+    }
+
+    @Test
+    void overloadedHostKeepsOneAttemptOfALookupOpen() {
+        List<Peer> silentPeers = connectSilentPeers();
+        fixture.setLag(Duration.ofMillis(200));
+        router.lookUp(1, _ -> {});
+
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(countPendingRequests(silentPeers)).isOne();
+
+        silentPeers.stream().filter(Peer::isSuspected).toList().forEach(Peer::close);
+        assertThat(countPendingRequests(silentPeers)).isOne();
+    }
+
+    @Test
+    void idleHostReroutesALookupWhileTheFirstAttemptStaysOpen() {
+        List<Peer> silentPeers = connectSilentPeers();
+        router.lookUp(1, _ -> {});
+
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(countPendingRequests(silentPeers)).isGreaterThanOrEqualTo(silentPeers.size());
+    }
+
+    private List<Peer> connectSilentPeers() {
+        return Stream.generate(() -> fixture.connect(fixture.addRemoteNode(Color.BLUE)))
+                .limit(3)
+                .toList();
+    }
+
+    private static int countPendingRequests(List<Peer> peers) {
+        return peers.stream().mapToInt(Peer::getPendingRequestCount).sum();
     }
 }

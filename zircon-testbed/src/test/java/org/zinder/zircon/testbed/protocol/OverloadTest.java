@@ -5,11 +5,14 @@ import static org.zinder.zircon.testbed.protocol.Networks.getStatus;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
@@ -17,6 +20,7 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.HostModel;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
@@ -42,21 +46,55 @@ class OverloadTest {
     }
 
     @Test
-    void overloadedNetworkRefusesLookupsButServesChunksAndAdmitsAJoiner() {
+    void overloadedNetworkServesChunksAndAdmitsAJoiner() {
         try (SimulatedNetwork network = new SimulatedNetwork(2, NetworkProfile.REFERENCE)) {
             AtomicBoolean overloaded = new AtomicBoolean();
             network.setHostWrapper((_, host) -> wrapHost(host, overloaded));
             SimulatedNode publisher = network.addNodes(100, Role.PUBLISHER).getFirst();
             network.runUntilReady(Networks.JOIN_TIMEOUT);
             ChunkKey key = Networks.saveChunks(network, publisher, 1).getFirst();
-            long refusedBefore = countRefusedRequests(network);
 
             overloaded.set(true);
             SimulatedNode joiner = network.addNode(Role.PUBLISHER);
             network.runFor(Networks.JOIN_TIMEOUT);
-            assertThat(countRefusedRequests(network)).isGreaterThan(refusedBefore + 20);
             assertThat(getStatus(joiner).ready()).isTrue();
             assertThat(network.fetch(joiner, key)).isInstanceOf(FetchResult.Found.class);
+        }
+    }
+
+    /** With fixed timeouts and rebuilding at full speed, 60% of these fetches fail. */
+    @Test
+    void saturatedSurvivorsOfALostFifthKeepServingChunksAndRebuild() {
+        HostModel hosts = new HostModel(5, 160_000, 0);
+        try (SimulatedNetwork network = new SimulatedNetwork(3, NetworkProfile.REFERENCE, hosts, 1)) {
+            for (int step = 0; step < 40; step++) {
+                network.addNodes(hosts.sharedCoreCount(), Role.PUBLISHER);
+                network.runFor(Duration.ofSeconds(5));
+            }
+            network.runFor(Networks.JOIN_TIMEOUT);
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().get(1), 100);
+            network.runFor(Networks.JOIN_TIMEOUT);
+
+            // Nodes are assigned to cores round-robin, so this removes one whole core.
+            Networks.selectFifth(network).forEach(SimulatedNode::crash);
+            List<SimulatedNode> survivors = network.getRunningNodes();
+            List<FetchResult> results = new ArrayList<>();
+            int fetchCount = 6 * survivors.size();
+            for (int index = 0; index < fetchCount; index++) {
+                ChunkSession session = survivors
+                        .get(index % survivors.size())
+                        .getProtocolNode()
+                        .getSharedSession();
+                session.fetch(keys.get(index % keys.size()), ChunkSession.Urgency.INTERACTIVE, results::add);
+                network.runFor(Duration.ofMinutes(1).dividedBy(fetchCount));
+            }
+            network.runFor(Duration.ofMinutes(3));
+
+            assertThat(results).hasSize(fetchCount).doesNotContain(FetchResult.NOT_FOUND);
+            assertThat(Collections.frequency(results, FetchResult.RETRY_LATER)).isLessThanOrEqualTo(fetchCount / 20);
+            assertThat(survivors)
+                    .allMatch(node -> getStatus(node).ready() && getStatus(node).tunnelCount() >= 8);
         }
     }
 
@@ -68,12 +106,6 @@ class OverloadTest {
                 host.cryptography(),
                 host.chunkStore(),
                 host.stateStore());
-    }
-
-    private static long countRefusedRequests(SimulatedNetwork network) {
-        return network.getNodes().stream()
-                .mapToLong(node -> getStatus(node).counters().getOrDefault("refused_requests", 0L))
-                .sum();
     }
 
     private static long getDialCount(SimulatedNode node) {
