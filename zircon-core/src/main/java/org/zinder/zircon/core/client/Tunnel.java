@@ -32,8 +32,8 @@ final class Tunnel implements Channel.Listener {
     /** The time for greedy routing, loss recovery and a queue that keeps the slowest link busy. */
     private static final long FETCH_TARGET_NANOS = 900_000_000;
 
-    /** An insert also waits for the replica set. */
-    private static final long INSERT_TARGET_NANOS = 1_500_000_000;
+    /** An insert also waits for the slowest of k replicas, which takes over a second on links with burst loss. */
+    private static final long INSERT_TARGET_NANOS = 2_500_000_000L;
 
     private static final double INITIAL_INSERT_WINDOW = 6;
 
