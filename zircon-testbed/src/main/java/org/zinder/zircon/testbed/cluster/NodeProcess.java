@@ -88,6 +88,8 @@ public record NodeProcess(long pid, String id, String logFile) {
         return List.of(
                 "-XX:-UseSerialGC",
                 "-XX:+UseG1GC",
+                "-XX:+TieredCompilation",
+                "-XX:CICompilerCount=2",
                 "-Dzircon.heap.trim=false",
                 "-XX:MaxHeapFreeRatio=40",
                 "-XX:MinHeapFreeRatio=20",
