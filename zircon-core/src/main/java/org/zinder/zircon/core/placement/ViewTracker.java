@@ -11,6 +11,7 @@ import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.ring.RingSlots;
 import org.zinder.zircon.core.ring.RingView;
 
 /** Keeps the current {@link NeighborView}, with the radii that nodes advertised, and detects a mass loss of neighbors. */
@@ -70,7 +71,7 @@ public final class ViewTracker {
             Member member = previous.getMember();
             if (!neighbors.contains(previous)) {
                 limitedRadii.remove(member.id());
-                if (!isDisplaced(member, neighbors)) {
+                if (RingSlots.isAmongNearest(settings.self().getLocation(), neighbors, member)) {
                     lostColorBits |= ColorSet.of(member.color()).bits();
                     lossNanosByNode.putLast(member.id(), scheduler.getNanoTime());
                 }
@@ -100,21 +101,6 @@ public final class ViewTracker {
     private void rebuildView(List<Neighbor> neighbors) {
         view = new NeighborView(
                 settings.self(), List.copyOf(neighbors), limitedRadii, settings.replicaCount(), networkSize);
-    }
-
-    private boolean isDisplaced(Member former, List<Neighbor> neighbors) {
-        long origin = settings.self().getLocation();
-        int beforeCount = 0;
-        int afterCount = 0;
-        for (Neighbor neighbor : neighbors) {
-            Member member = neighbor.getMember();
-            if (member.color() == former.color()) {
-                boolean before = Long.compareUnsigned(member.getLocation() - origin, former.getLocation() - origin) < 0;
-                beforeCount += before ? 1 : 0;
-                afterCount += before ? 0 : 1;
-            }
-        }
-        return Math.min(beforeCount, afterCount) >= RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
     }
 
     /** A node that has reconnected is not lost, so replaced links and a flapping neighbor cause no hold. */

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
@@ -42,12 +42,13 @@ public final class RingSlots {
     }
 
     /** Whether {@code candidate} would occupy a slot beside the current {@code neighbors} of {@code origin}. */
-    static boolean isAmongNearest(long origin, List<Peer> neighbors, Member candidate) {
+    public static boolean isAmongNearest(long origin, List<? extends Neighbor> neighbors, Member candidate) {
         int beforeCount = 0;
         int afterCount = 0;
-        for (Peer neighbor : neighbors) {
-            if (neighbor.getColor() == candidate.color()) {
-                int order = Long.compareUnsigned(neighbor.getLocation() - origin, candidate.getLocation() - origin);
+        for (Neighbor neighbor : neighbors) {
+            Member member = neighbor.getMember();
+            if (member.color() == candidate.color()) {
+                int order = Long.compareUnsigned(member.getLocation() - origin, candidate.getLocation() - origin);
                 beforeCount += order < 0 ? 1 : 0;
                 afterCount += order > 0 ? 1 : 0;
             }
