@@ -90,22 +90,23 @@ public final class Placement {
         for (int rank = 0; indexesByDistance[rank] != NeighborView.SELF_INDEX; rank++) {
             ownColorCount += NodeSets.contains(recipients & ownColorNodes, indexesByDistance[rank]) ? 1 : 0;
         }
-        int copyCount = 0;
         int precedingCount = 0;
         for (Color color : Color.ALL) {
-            int colorCount = estimateCopyCount(holders, color);
+            int colorCount = Long.bitCount(holders & view.getNodes(ColorSet.of(color)));
+            int hiddenCount = view.countHiddenMembers(color.getIndex(), location, replicaSet);
             boolean precedes = getTurn(color) < getTurn(view.getSelf().color());
-            copyCount += colorCount;
-            precedingCount += Math.max(0, ownColorCount + (precedes ? 1 : 0) - colorCount);
+            precedingCount += Math.max(0, ownColorCount + (precedes ? 1 : 0) - colorCount - hiddenCount);
         }
-        return copyCount + precedingCount / 2;
+        return Long.bitCount(holders) + estimateHiddenCopyCount(holders) + precedingCount / 2;
     }
 
-    /** Nodes beyond the view are assumed to have their copies, so that a poor view does not make a pull urgent. */
-    private int estimateCopyCount(long holders, Color color) {
-        int visibleCount = Long.bitCount(holders & view.getNodes(ColorSet.of(color)));
-        int hiddenCount = view.countHiddenMembers(color.getIndex(), location, replicaSet);
-        return Math.max(visibleCount, Math.min(view.getColorQuota(), visibleCount + hiddenCount));
+    /** Members of the replica set beyond the view are assumed to have the key as often as the visible ones. */
+    private int estimateHiddenCopyCount(long holders) {
+        int hiddenCount = 0;
+        for (int colorIndex = 0; colorIndex < Color.COUNT; colorIndex++) {
+            hiddenCount += view.countHiddenMembers(colorIndex, location, replicaSet);
+        }
+        return Math.min(hiddenCount, hiddenCount * Long.bitCount(holders) / (view.getReplicaCount() - hiddenCount));
     }
 
     /** The order of the colors differs between keys, which spreads the most urgent pulls over the recipients. */

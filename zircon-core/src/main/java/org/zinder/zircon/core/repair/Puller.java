@@ -81,6 +81,11 @@ final class Puller {
         return tasks.size() + openPulls.size() + omittedTaskCount;
     }
 
+    /** Whether a queued key has so few copies that one more departure matters. */
+    boolean hasUrgentTask() {
+        return !tasks.isEmpty() && hasFewCopies(tasks.getFirst());
+    }
+
     /** Replaces the queue. A loss at {@code latestLossNanos} does not interrupt repair that has already begun. */
     void setPlan(RepairPlan plan, long latestLossNanos) {
         if (paced && getBacklogCount() == 0) {

@@ -171,6 +171,7 @@ public final class Repair {
         } else if ((arrived != 0 && (context.getNanoTime() < formationEndNanos || getBacklogCount() > 0))
                 || (arrived & view.selectNodes(this::isRelevant)) != 0
                 || (departed & previous.selectNodes(this::isRelevant)) != 0
+                || (departed != 0 && puller.hasUrgentTask())
                 || view.getRadius(NeighborView.SELF_INDEX) != previous.getRadius(NeighborView.SELF_INDEX)) {
             reconcileWithin(CHANGE_DELAY);
         } else if (departed != 0) {
