@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
@@ -74,13 +75,17 @@ final class ChunkIndex implements AutoCloseable {
     /** The first {@code maxCount} keys above the byte string {@code lowerBound}, up to and including {@code last}. */
     List<ChunkKey> listKeys(byte[] lowerBound, ChunkKey last, int maxCount) throws SQLException {
         // One value instead of a row for each key avoids two JNI calls per key and scans 2.4 times faster.
-        return connection.query(
+        List<ChunkKey> keys = connection.query(
                 "SELECT CAST(group_concat(key, '') AS BLOB)"
                         + " FROM (SELECT key FROM chunks WHERE key > ? AND key <= ? ORDER BY key LIMIT ?)",
                 ChunkIndex::readKeys,
                 lowerBound,
                 last.toBytes(),
                 maxCount);
+        if (!keys.isEmpty() && Arrays.compareUnsigned(keys.getFirst().toBytes(), lowerBound) <= 0) {
+            throw SqlConnection.createCorruptionError("the index returned a key below the requested range");
+        }
+        return keys;
     }
 
     long getSlotCount() throws SQLException {

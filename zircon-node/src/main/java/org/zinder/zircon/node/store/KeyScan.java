@@ -1,15 +1,13 @@
 package org.zinder.zircon.node.store;
 
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 
-/** Visits the keys of an arc clockwise, in pages, so that no read transaction or pool thread is held for long. */
-final class KeyScan {
+/** Visits the keys of an arc clockwise. */
+final class KeyScan implements PagedScan {
     static final int PAGE_KEY_COUNT = 1024;
 
     private final Arc arc;
@@ -17,7 +15,7 @@ final class KeyScan {
     private long remainingCount;
     private boolean wrapsAround;
 
-    /** Exclusive. A location alone is a prefix of its keys, so it sorts before all of them. */
+    /** Exclusive. */
     private byte[] lowerBound;
 
     KeyScan(Arc arc, long maxCount, Consumer<ChunkKey> visitor) {
@@ -25,18 +23,24 @@ final class KeyScan {
         this.visitor = visitor;
         this.remainingCount = maxCount;
         this.wrapsAround = Long.compareUnsigned(arc.getEnd(), arc.start()) < 0;
-        this.lowerBound = ByteBuffer.allocate(Long.BYTES).putLong(arc.start()).array();
+        this.lowerBound = getLowerBound(arc.start());
     }
 
-    /** Returns whether the scan is finished. */
-    boolean visitPage(ChunkIndex index) throws SQLException {
+    /** The greatest key below {@code location}, or for location 0 a prefix of the first key. */
+    static byte[] getLowerBound(long location) {
+        return location == 0 ? new byte[1] : getLastKey(location - 1).toBytes();
+    }
+
+    static ChunkKey getLastKey(long location) {
+        return new ChunkKey(location, -1, -1, -1);
+    }
+
+    @Override
+    public boolean visitPage(ChunkIndex index) throws SQLException {
         int pageSize = Math.clamp(remainingCount, 0, PAGE_KEY_COUNT);
-        ChunkKey last = new ChunkKey(wrapsAround ? -1 : arc.getEnd(), -1, -1, -1);
+        ChunkKey last = getLastKey(wrapsAround ? -1 : arc.getEnd());
         List<ChunkKey> keys = index.listKeys(lowerBound, last, pageSize);
         if (!keys.isEmpty()) {
-            if (Arrays.compareUnsigned(keys.getFirst().toBytes(), lowerBound) <= 0) {
-                throw SqlConnection.createCorruptionError("the index returned a key below the requested range");
-            }
             lowerBound = keys.getLast().toBytes();
         }
         keys.forEach(visitor);
@@ -48,7 +52,7 @@ final class KeyScan {
             return true;
         }
         wrapsAround = false;
-        lowerBound = new byte[Long.BYTES];
+        lowerBound = getLowerBound(0);
         return false;
     }
 }

@@ -37,6 +37,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private final IndexReader scans;
     private final Database database;
     private final GroupCommitter committer;
+    private final SummaryCache summaryCache = new SummaryCache();
     private volatile long lastMaintenanceNanos = System.nanoTime();
 
     SqliteChunkStore(Path directory, SlotFile slots, long quotaBytes, Executor ioExecutor, Executor nodeThread) {
@@ -104,9 +105,9 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
         committer.submit(
                 transaction -> {
                     boolean fits = transaction.putChunk(stampedChunk, database.getSlotLimit());
-                    return () -> deliver(() -> callback.accept(fits));
+                    return () -> deliverChange(stampedChunk.getKey(), () -> callback.accept(fits));
                 },
-                () -> deliver(() -> callback.accept(false)));
+                () -> deliverChange(stampedChunk.getKey(), () -> callback.accept(false)));
     }
 
     @Override
@@ -114,9 +115,9 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
         committer.submit(
                 transaction -> {
                     transaction.deleteChunk(key);
-                    return () -> deliver(callback);
+                    return () -> deliverChange(key, callback);
                 },
-                () -> deliver(callback));
+                () -> deliverChange(key, callback));
     }
 
     @Override
@@ -128,10 +129,10 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
 
     @Override
     public void summarize(Arc arc, int partCount, Consumer<List<KeySummary>> callback) {
-        KeySummary.Accumulator accumulator = new KeySummary.Accumulator(arc, partCount);
+        SummaryScan scan = new SummaryScan(arc, partCount, summaryCache);
         continueScan(
-                new KeyScan(arc, Long.MAX_VALUE, accumulator::addKey),
-                () -> callback.accept(accumulator.getSummaries()),
+                scan,
+                () -> callback.accept(scan.getSummaries()),
                 () -> callback.accept(Collections.nCopies(partCount, KeySummary.EMPTY)));
     }
 
@@ -186,9 +187,10 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
                 onFailure);
     }
 
-    private void continueScan(KeyScan scan, Runnable onSuccess, Runnable onFailure) {
+    private void continueScan(PagedScan scan, Runnable onSuccess, Runnable onFailure) {
         scans.submit(
                 index -> {
+                    summaryCache.clearAfterFault(database.getFaultCount());
                     if (!database.isComplete()) {
                         deliverFault(onFailure);
                     } else if (scan.visitPage(index)) {
@@ -203,6 +205,11 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private void reportFailure(Exception failure) {
         database.reportFailure(failure);
         committer.scheduleStep();
+    }
+
+    private void deliverChange(ChunkKey key, Runnable callback) {
+        summaryCache.invalidateKey(key);
+        deliver(callback);
     }
 
     private void deliverFault(Runnable callback) {
