@@ -82,11 +82,7 @@ fetches take 467 ms and its inserts 1,300 ms without the flood.
 A flood over real QUIC fits a heap of 64 MiB. 96 concurrent requests for roots of 16 TiB and a page table of 55,000
 rows fit 96 MiB, beside an ordinary download.
 
-Still open, from reading the code:
-
-- Limits apply to a link, and a reader may open 64 from each address.
-- Repair has no minimum share, so a member that saturates a node with fetches stops that node's repair uploads.
-- QUIC's receive buffers, 4 MiB a link at first, are native memory and have no total limit.
+[Fair shares](fair-shares.md) continues with floods over many links, of tunnels and of QUIC's buffers.
 
 ## The code against its dependencies
 
@@ -95,4 +91,15 @@ Still open, from reading the code:
 | sqlite-jdbc 3.54.1.0 | The bytecode of `SQLiteConfig`; each pragma read back | `enableFullSync` sets `fullsync`, but SQLite's pragma is `fullfsync`, and it ignores unknown ones. On macOS a commit did not flush the drive's cache. Fixed. |
 | HTTP (RFC 9110) | Ranges and preconditions | `Range` applied to `HEAD`, and `If-Match` accepted a weak tag. Both fixed. |
 | Netty QUIC | `QuicheQuicCodec` and `QuicheQuicServerCodec`, at upstream commits that may differ from 4.2.21 | Version negotiation and retry are its only replies without a connection, and neither is reachable. A recorded Initial also gets a reply from any other node, which the docs now say. |
+| Netty QUIC | Receiving, sending and closing in `QuicheQuicChannel`, and writes in `QuicheQuicStreamChannel`, again at other commits | `connectionRecv` sets the destination to a datagram's sender before quiche authenticates it. With 4.2.21, 777 forged bytes with a link's id kept the next message from its peer. Fixed by restoring the address when the packet count did not rise. |
+| quiche | `flowcontrol.rs`, pull requests 2356 and 2516 | Older versions shrink the window to 48 KiB once the initial one is used up. Not so here: 70 bursts of 4 chunks over 100 ms took 109 to 116 ms after the first, across 9 MB. |
 | TLS | Real handshakes in both directions | The admission secret with a foreign certificate, or with a member's certificate and another key, opens no link. |
+
+## Files as people save them
+
+The configuration and an invite were rewritten with other line ends, encodings, spacing and quoting, one change each.
+
+| File | Variants | Same result | Others |
+|---|---|---|---|
+| `config.toml` | 25 | 20 | Refused with the line number: bare carriage returns, a Markdown fence, a no-break space, an empty value. An empty file gives the defaults. |
+| Invite | 23 | 22 | An empty file is refused. |
