@@ -30,7 +30,7 @@ final class DemoCommand implements Callable<Integer> {
      * The demo's processes end before optimized code would pay for its compilation, so this halves their CPU time. It
      * disables the cryptographic intrinsics and must never apply to a benchmark. See journal/testbed.md.
      */
-    private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+    private static final List<String> JVM_OPTIONS = List.of("-XX:+TieredCompilation", "-XX:TieredStopAtLevel=1");
 
     @Spec
     @SuppressWarnings("NullAway.Init")

@@ -89,7 +89,7 @@ final class HomeNetworks implements AutoCloseable {
     /** Starts a JVM whose output is appended to the namespace's log. */
     Process startJava(String namespace, Class<?> mainClass, Object... arguments) throws IOException {
         ProcessBuilder builder = NodeJvm.createProcessBuilder(
-                List.of("-XX:TieredStopAtLevel=1"),
+                List.of("-XX:+TieredCompilation", "-XX:TieredStopAtLevel=1"),
                 mainClass.getName(),
                 Stream.of(arguments).map(String::valueOf).toList());
         builder.redirectOutput(
