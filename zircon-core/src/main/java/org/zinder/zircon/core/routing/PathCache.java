@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.message.Answer;
@@ -14,6 +15,7 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Counters;
 
@@ -23,17 +25,24 @@ import org.zinder.zircon.core.support.Counters;
  * specific to a color set, because fewer colors give a longer path. Only found chunks are kept.
  */
 final class PathCache {
-
     /** Bounds the time for which memory shows that a chunk passed through this node. */
     private static final Duration LIFETIME = Duration.ofMinutes(10);
 
-    private final Scheduler scheduler;
+    /**
+     * A smaller network caches a proportional share of the keys. There the chunks of one download queue at the same
+     * holders, and the reader's guard is linked to many hops that would replay that delay ({@code deniable}). Most of
+     * its nodes hold a part of any large file, so a crowd is spread without caches (journal/privacy-audit.md).
+     */
+    private static final double FULL_CACHING_NETWORK_SIZE = 8_000;
 
+    private final Scheduler scheduler;
+    private final IntSupplier networkSize;
+    private final long keyOffset;
     private final Counters counters;
     private final long capacity;
     private final Alarm expiryAlarm;
     private final LinkedHashMap<Lookup, Entry> entries = new LinkedHashMap<>(4, 0.75f, true);
-    private final Map<Lookup, List<Waiter>> waitersByLookup = new HashMap<>(4);
+    private final Map<Lookup, Loads> loadsByLookup = new HashMap<>(4);
 
     private record Lookup(ChunkKey key, ColorSet allowedColors) {}
 
@@ -41,11 +50,19 @@ final class PathCache {
 
     private record Waiter(long arrivedAtNanos, Consumer<Answer> callback) {}
 
+    /** The running calls to loaders for one lookup, and the requests that wait for the next answer. */
+    private static final class Loads {
+        final List<Waiter> waiters = new ArrayList<>(0);
+        int runningCount;
+        boolean lastAnswerNotFound;
+    }
+
     /** Past {@code capacityBytes} the least recently used chunk is evicted. */
-    PathCache(Host host, long capacityBytes, Counters counters) {
+    PathCache(Host host, long capacityBytes, IntSupplier networkSize, Counters counters) {
         this.capacity = capacityBytes / Chunk.SIZE_BYTES;
         this.scheduler = host.scheduler();
-
+        this.networkSize = networkSize;
+        this.keyOffset = host.random().nextLong();
         this.counters = counters;
         this.expiryAlarm = new Alarm(scheduler, this::removeExpiredEntries);
     }
@@ -59,30 +76,47 @@ final class PathCache {
             answerMasked(new Waiter(startedAtNanos, callback), entry);
             return;
         }
-        if (waitersByLookup.get(lookup) instanceof List<Waiter> running) {
+        Loads loads = loadsByLookup.computeIfAbsent(lookup, _ -> new Loads());
+        // A not-found answer is never shared, so waiting for one would only add a round trip at every hop.
+        if (loads.runningCount == 0 || loads.lastAnswerNotFound) {
+            startLoad(lookup, loads, loader, callback);
+        } else {
             counters.increment(Counters.Event.COALESCED_REQUESTS);
-            running.add(new Waiter(startedAtNanos, callback));
-            return;
+            loads.waiters.add(new Waiter(startedAtNanos, callback));
         }
-        List<Waiter> waiters = new ArrayList<>(0);
-        waitersByLookup.put(lookup, waiters);
+    }
+
+    private void startLoad(Lookup lookup, Loads loads, Consumer<Consumer<Answer>> loader, Consumer<Answer> callback) {
+        long startedAtNanos = scheduler.getNanoTime();
+        loads.runningCount++;
         loader.accept(answer -> {
             long nowNanos = scheduler.getNanoTime();
             Entry entry = new Entry(answer, nowNanos - startedAtNanos, nowNanos);
-            waitersByLookup.remove(lookup);
-            if (answer instanceof FetchResult.Found) {
+            List<Waiter> waiters = List.copyOf(loads.waiters);
+            loads.waiters.clear();
+            loads.lastAnswerNotFound = answer instanceof FetchResult.NotFound;
+            if (answer instanceof FetchResult.Found && isCacheable(lookup.key())) {
                 addEntry(lookup, entry);
             }
-            callback.accept(answer);
             for (Waiter waiter : waiters) {
                 if (answer instanceof FetchResult.NotFound) {
                     // The chunk may have been saved between the start of the first request and this one's arrival.
-                    loader.accept(waiter.callback());
+                    startLoad(lookup, loads, loader, waiter.callback());
                 } else {
                     answerMasked(waiter, entry);
                 }
             }
+            if (--loads.runningCount == 0) {
+                loadsByLookup.remove(lookup);
+            }
+            callback.accept(answer);
         });
+    }
+
+    /** A new draw for each fetch would leak: a repeated request would be a hit more often after an earlier fetch. */
+    private boolean isCacheable(ChunkKey key) {
+        return Locations.getClockwiseFraction(keyOffset, key.word1())
+                < networkSize.getAsInt() / FULL_CACHING_NETWORK_SIZE;
     }
 
     /**
@@ -90,7 +124,6 @@ final class PathCache {
      * only a miss would be the exact center of its repetitions.
      */
     private void answerMasked(Waiter waiter, Entry entry) {
-
         long delayNanos = Math.max(0, waiter.arrivedAtNanos() + entry.latencyNanos() - scheduler.getNanoTime());
         scheduler.schedule(delayNanos, () -> waiter.callback().accept(entry.answer()));
     }

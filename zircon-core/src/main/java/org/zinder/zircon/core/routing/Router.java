@@ -71,7 +71,7 @@ public final class Router {
         this.counters = counters;
         this.forwarder = new Forwarder(
                 host, new NextHopSelector(peers.getRoutingTable(), networkSize, settings.replicaCount()), counters);
-        this.cache = new PathCache(host, settings.pathCacheBytes(), counters);
+        this.cache = new PathCache(host, settings.pathCacheBytes(), networkSize, counters);
     }
 
     /**

@@ -20,15 +20,20 @@ class AuditTest {
         assertThat(experiment.run(OPTIONS)).isNotEmpty().allMatch(Finding::isPassed);
     }
 
-    /** Jitter in the cache, or a close right after a handshake, raises these figures above 90%. */
-    @ParameterizedTest
-    @EnumSource(names = {"ORIGIN", "CACHE"})
-    void guessesStayFarBelowTheirControls(Experiment experiment) throws Exception {
-        assertThat(experiment.run(OPTIONS))
-                .filteredOn(finding -> finding.limit() != null)
+    /** With fewer trials the sampling error of the guard's figure would reach the limit. */
+    @Test
+    void cacheProbesStayWithinTheirLimitsInASmallNetwork() throws Exception {
+        assertThat(Experiment.CACHE.run(new AuditOptions(200, 2_000, 1, NetworkProfile.REFERENCE, 1)))
+                .hasSize(3)
+                .allMatch(Finding::isPassed)
+                .allMatch(finding -> finding.control().value() > 0.7);
+    }
 
-                // A guard does detect documents in so small a network: see docs/threat-model.md.
-                .filteredOn(finding -> !finding.description().startsWith("neighbor's document"))
+    /** A close right after a handshake raises the guess from timing above 90%. */
+    @Test
+    void ownerGuessesStayFarBelowTheirControls() throws Exception {
+        assertThat(Experiment.ORIGIN.run(OPTIONS))
+                .filteredOn(finding -> finding.limit() != null)
                 .hasSize(2)
                 .allSatisfy(finding -> {
                     assertThat(finding.measured().value()).isLessThan(0.7);

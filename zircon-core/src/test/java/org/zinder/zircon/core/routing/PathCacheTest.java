@@ -1,0 +1,116 @@
+package org.zinder.zircon.core.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinder.zircon.core.link.LinkFixture;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.support.Counters;
+
+class PathCacheTest {
+    private static final Duration LOAD_TIME = Duration.ofMillis(100);
+    private static final Chunk CHUNK = createChunk(0);
+    private static final Answer FOUND = new FetchResult.Found(CHUNK);
+
+    private final LinkFixture fixture = new LinkFixture();
+    private final List<Reply> replies = new ArrayList<>();
+    private int networkSize = 40_000;
+    private final PathCache cache = new PathCache(fixture.host, 1L << 30, () -> networkSize, new Counters());
+    private Answer upstreamAnswer = FOUND;
+    private int loadCount;
+
+    private record Reply(Answer answer, Duration latency) {}
+
+    @Test
+    void coalescedAndCachedAnswersTakeExactlyAsLongAsTheLoad() {
+        fetchAtIntervals(5, LOAD_TIME.dividedBy(3));
+
+        assertThat(loadCount).isOne();
+        assertThat(replies).hasSize(5).containsOnly(new Reply(FOUND, LOAD_TIME));
+    }
+
+    @Test
+    void onlyTheFirstRequestsForAnAbsentKeyWaitForAnotherLoad() {
+        upstreamAnswer = FetchResult.NOT_FOUND;
+        fetchAtIntervals(40, LOAD_TIME.dividedBy(4));
+
+        assertThat(loadCount).isEqualTo(40);
+        assertThat(replies).hasSize(40).allMatch(reply -> reply.answer().equals(FetchResult.NOT_FOUND));
+        assertThat(replies)
+                .filteredOn(reply -> !reply.latency().equals(LOAD_TIME))
+                .hasSize(3);
+    }
+
+    @Test
+    void requestAfterASaveDoesNotShareAnEarlierNotFound() {
+        upstreamAnswer = FetchResult.NOT_FOUND;
+        fetchKey(CHUNK.getKey());
+        upstreamAnswer = FOUND;
+        fetchAtIntervals(40, LOAD_TIME.dividedBy(4));
+
+        assertThat(replies)
+                .hasSize(41)
+                .filteredOn(reply -> !reply.answer().equals(FOUND))
+                .hasSize(1);
+        assertThat(loadCount).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 10, 45", "2000, 210, 290", "8000, 1000, 1000"})
+    void smallNetworkCachesAFixedShareOfTheKeys(int size, int minCachedCount, int maxCachedCount) {
+        networkSize = size;
+        List<ChunkKey> keys = IntStream.range(0, 1_000)
+                .mapToObj(index -> createChunk(index).getKey())
+                .toList();
+        countHits(keys);
+        int cachedCount = countHits(keys);
+
+        assertThat(cachedCount).isBetween(minCachedCount, maxCachedCount);
+        assertThat(countHits(keys)).isEqualTo(cachedCount);
+    }
+
+    private int countHits(List<ChunkKey> keys) {
+        loadCount = 0;
+        keys.forEach(this::fetchKey);
+        fixture.scheduler.runFor(LOAD_TIME);
+        return keys.size() - loadCount;
+    }
+
+    private void fetchAtIntervals(int requestCount, Duration interval) {
+        for (int count = 0; count < requestCount; count++) {
+            fetchKey(CHUNK.getKey());
+            fixture.scheduler.runFor(interval);
+        }
+        fixture.scheduler.runFor(LOAD_TIME.multipliedBy(2));
+    }
+
+    /** A load answers with the value of {@code upstreamAnswer} at its start. */
+    private void fetchKey(ChunkKey key) {
+        long startedAtNanos = fixture.scheduler.getNanoTime();
+        cache.fetch(
+                key,
+                ColorSet.ALL,
+                callback -> {
+                    loadCount++;
+                    Answer answer = upstreamAnswer;
+                    fixture.scheduler.schedule(LOAD_TIME, () -> callback.accept(answer));
+                },
+                answer -> replies.add(
+                        new Reply(answer, Duration.ofNanos(fixture.scheduler.getNanoTime() - startedAtNanos))));
+    }
+
+    private static Chunk createChunk(int index) {
+        return Chunk.of(ByteBuffer.allocate(Chunk.SIZE_BYTES).putInt(index).array());
+    }
+}
