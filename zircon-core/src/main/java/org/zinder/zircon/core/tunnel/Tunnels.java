@@ -19,6 +19,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.routing.Router;
+import org.zinder.zircon.core.support.Alarm;
 
 /** Opens this node's tunnels, and admits those of others. */
 public final class Tunnels {
@@ -30,6 +31,9 @@ public final class Tunnels {
     /** Growth by this factor makes earlier draws of guards and relays unrepresentative of the network. */
     private static final double REDRAW_GROWTH = 1.5;
 
+    /** Without growth for this long, the size estimate has caught up and nodes behind NAT have joined the ring. */
+    private static final Duration MEAN_SETTLING_TIME = Duration.ofMinutes(1);
+
     private final Host host;
     private final PeerTable peers;
     private final Router router;
@@ -39,6 +43,7 @@ public final class Tunnels {
     private final SpareLinks spares;
     private final Relay.Context relayContext;
     private final TunnelAdmission admission;
+    private final Alarm settledAlarm;
     private int sizeAtLastDraw;
     private int lastNeighborCount;
 
@@ -59,6 +64,7 @@ public final class Tunnels {
         this.spares = new SpareLinks(host, peers, dialer, directory);
         this.relayContext = new Relay.Context(host, peers.getSelf().color(), segmentTable, guards, spares);
         this.admission = new TunnelAdmission(host.scheduler(), segmentTable, dialer);
+        this.settledAlarm = new Alarm(host.scheduler(), this::redrawAllGuards);
     }
 
     public void start(List<Contact> savedGuards, int savedSizePeak) {
@@ -89,7 +95,7 @@ public final class Tunnels {
 
     /**
      * The first nodes of a young network would be everyone's guards. As it grows, each guard is drawn again with the
-     * share of nodes that are new, which keeps the choice uniform.
+     * share of nodes that are new. That still favors the early nodes, so all are drawn again once the growth pauses.
      */
     public void onRingChanged(int neighborCount, int sizePeak) {
         if (neighborCount > lastNeighborCount) {
@@ -104,6 +110,8 @@ public final class Tunnels {
             sizeAtLastDraw = sizePeak;
             spares.discardAll();
             listener.onNetworkGrown();
+            settledAlarm.cancel();
+            settledAlarm.runWithin(Alarm.addJitter(MEAN_SETTLING_TIME, host.random()));
         }
     }
 
@@ -126,6 +134,12 @@ public final class Tunnels {
 
     public void handleClose(Peer sender, Message.TunnelClose close) {
         segmentTable.handleClose(sender, close);
+    }
+
+    /** A class of nodes that few others have as guards would be known to own its tunnels ({@code deniable}). */
+    private void redrawAllGuards() {
+        guards.redraw(1);
+        listener.onNetworkGrown();
     }
 
     private boolean isAdmissible(Peer sender, int tunnelId, Query.OpenTunnel query) {

@@ -13,7 +13,9 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -51,6 +53,25 @@ class TunnelTest {
             reader.restart();
             network.runFor(Duration.ofSeconds(30));
             assertThat(getGuards(traceDownload(network, reader, keys))).isEqualTo(guards);
+        }
+    }
+
+    /** A node that few others have as a guard relays few stems, and its status shows that it is behind NAT. */
+    @Test
+    void lateJoinersBehindNatBecomeGuardsInANetworkThatGrewQuickly() {
+        try (SimulatedNetwork network = new SimulatedNetwork(3, NetworkProfile.MIXED)) {
+            List<SimulatedNode> nodes = network.addNodes(400, Role.VOLUNTEER);
+            network.runFor(Duration.ofMinutes(3));
+            Set<NodeId> lateIds = nodes.subList(200, 400).stream()
+                    .filter(node -> node.getConditions().natKind() == NatKind.PORT_RESTRICTED)
+                    .map(node -> node.getMember().id())
+                    .collect(Collectors.toSet());
+            long clientCount = nodes.stream()
+                    .flatMap(node -> node.getStateStore().load().guards().stream())
+                    .filter(guard -> lateIds.contains(guard.id()))
+                    .count();
+
+            assertThat((double) clientCount / lateIds.size()).isBetween(4.5, 7.5);
         }
     }
 
