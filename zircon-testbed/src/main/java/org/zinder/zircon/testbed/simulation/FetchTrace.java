@@ -69,25 +69,28 @@ record FetchTrace(Origin origin, int hopCount) {
         if (request.query() instanceof Query.OpenTunnel open) {
             SimulatedCryptography.noteOfferSent(open.handshakeOffer(), sender.node, receiver);
         }
-        ChunkKey key = findKey(request.query());
-        if (key == null) {
-            return null;
-        }
-        FetchTrace cause = sender.receivedTraces.findTrace(key);
-        if (cause == null && isFetchOnly(request.query())) {
-            sender.shard.statistics.untracedRequestCount++;
-            return null;
-        }
-        if (cause == null
-                && sender.shard.currentTrace instanceof FetchTrace running
-                && running.origin.key.equals(key)) {
-            cause = sender.receivedTraces.findTrace(running.origin.key);
-        }
+        FetchTrace cause = findCause(sender, request.query());
         if (cause == null) {
+            sender.shard.statistics.untracedRequestCount += isFetchOnly(request.query()) ? 1 : 0;
             return null;
         }
         cause.checkKeyReceiver(receiver, sender.shard.statistics);
         return new FetchTrace(cause.origin, cause.hopCount + 1);
+    }
+
+    private static @Nullable FetchTrace findCause(NodeProcess sender, Query query) {
+        if (query instanceof Query.Route route && route.operation() instanceof Operation.Lookup(long location)) {
+            return sender.receivedTraces.findTraceAt(location);
+        }
+        ChunkKey key = findKey(query);
+        FetchTrace cause = key == null ? null : sender.receivedTraces.findTrace(key);
+        if (cause == null
+                && !isFetchOnly(query)
+                && sender.shard.currentTrace instanceof FetchTrace running
+                && running.origin.key.equals(key)) {
+            return sender.receivedTraces.findTrace(running.origin.key);
+        }
+        return cause;
     }
 
     private static @Nullable ChunkKey findKey(Query query) {

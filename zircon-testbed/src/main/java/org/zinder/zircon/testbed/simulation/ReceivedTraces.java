@@ -32,4 +32,15 @@ final class ReceivedTraces {
         }
         return null;
     }
+
+    /** A location has 64 bits, which identify a chunk as well as its key does. */
+    @Nullable
+    FetchTrace findTraceAt(long location) {
+        for (FetchTrace trace : newestFirst) {
+            if (trace.origin().key().getLocation() == location) {
+                return trace;
+            }
+        }
+        return null;
+    }
 }

@@ -96,6 +96,17 @@ class FetchTraceTest {
         assertThat(countLinkedFetches()).isEqualTo(1);
     }
 
+    @Test
+    void lookupOfTheFetchedKeysLocationIsLinked() {
+        visitListener = visit -> visit.hop()
+                .sendToPeers(
+                        ColorSet.ALL,
+                        new Query.Route(new Operation.Lookup(visit.key().getLocation()), ColorSet.ALL, 32));
+        fetchChunk();
+
+        assertThat(countLinkedFetches()).isEqualTo(1);
+    }
+
     /** Hand-back and eviction count the copies of a stored key in all colors, whether or not it was just read. */
     @Test
     void probeOfTheStoredKeyFromAnUnrelatedEventIsNotLinked() {
