@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.link.Dialer;
@@ -34,7 +35,6 @@ final class GuardSet {
     private final Directory directory;
     private final Runnable changeListener;
     private final Alarm alarm;
-    private final Backoff backoff;
     private final List<Slot> slots = new ArrayList<>();
 
     private static final class Slot {
@@ -44,8 +44,15 @@ final class GuardSet {
         @Nullable
         Peer peer;
 
+        /** With one backoff for all slots, each round of failures would double the delay six times. */
+        final Backoff backoff;
+
         int failureCount;
         boolean busy;
+
+        Slot(RandomGenerator random) {
+            this.backoff = new Backoff(Duration.ofMillis(250), Duration.ofMinutes(1), random);
+        }
     }
 
     GuardSet(Host host, PeerTable peers, Dialer dialer, Directory directory, Runnable changeListener) {
@@ -55,7 +62,6 @@ final class GuardSet {
         this.directory = directory;
         this.changeListener = changeListener;
         this.alarm = new Alarm(host.scheduler(), this::fillSlots);
-        this.backoff = new Backoff(Duration.ofMillis(250), Duration.ofMinutes(1), host.random());
     }
 
     /** Guards of another color were saved under another invite. They could see this node's keys ({@code unlinkable}). */
@@ -64,7 +70,7 @@ final class GuardSet {
                 .filter(contact -> contact.color() == peers.getSelf().color())
                 .toList();
         for (int index = 0; index < TARGET_COUNT; index++) {
-            Slot slot = new Slot();
+            Slot slot = new Slot(host.random());
             slot.contact = index < ofOwnColor.size() ? ofOwnColor.get(index) : null;
             slots.add(slot);
         }
@@ -84,22 +90,24 @@ final class GuardSet {
         for (Slot slot : slots) {
             if (slot.peer == peer && !peer.isOnRing()) {
                 unlink(slot);
-                backoff.reset();
+                slot.backoff.reset();
                 alarm.runWithin(0);
             }
             anyLinked |= slot.peer != null;
         }
         if (!anyLinked && peer.isOnRing()) {
-            backoff.reset();
+            slots.forEach(slot -> slot.backoff.reset());
             alarm.runWithin(0);
         }
     }
 
     /** Fills empty slots soon, because new candidates may exist. */
     void retrySoon() {
-        if (slots.stream().anyMatch(slot -> slot.peer == null)) {
-            backoff.reset();
-            alarm.runWithin(backoff.nextDelay());
+        for (Slot slot : slots) {
+            if (slot.peer == null) {
+                slot.backoff.reset();
+                alarm.runWithin(slot.backoff.nextDelay());
+            }
         }
     }
 
@@ -176,7 +184,7 @@ final class GuardSet {
     private void finishAttempt(Slot slot) {
         slot.busy = false;
         if (slot.peer == null) {
-            alarm.runWithin(backoff.nextDelay());
+            alarm.runWithin(slot.backoff.nextDelay());
         }
     }
 
