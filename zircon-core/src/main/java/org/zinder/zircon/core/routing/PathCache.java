@@ -28,6 +28,11 @@ final class PathCache {
     /** Bounds the time for which memory shows that a chunk passed through this node. */
     private static final Duration LIFETIME = Duration.ofMinutes(10);
 
+    /** A longer latency was recorded under overload. Replaying it after the overload would delay and mark each hit. */
+    private static final long MAX_USUAL_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long SLOW_ENTRY_LIFETIME_NANOS = Duration.ofSeconds(10).toNanos();
+
     /**
      * A smaller network caches a proportional share of the keys. There the chunks of one download queue at the same
      * holders, and the reader's guard is linked to many hops that would replay that delay ({@code deniable}). Most of
@@ -46,7 +51,11 @@ final class PathCache {
 
     private record Lookup(ChunkKey key, ColorSet allowedColors) {}
 
-    private record Entry(Answer answer, long latencyNanos, long storedAtNanos) {}
+    private record Entry(Answer answer, long latencyNanos, long storedAtNanos) {
+        boolean isStale(long nowNanos) {
+            return latencyNanos > MAX_USUAL_LATENCY_NANOS && nowNanos - storedAtNanos > SLOW_ENTRY_LIFETIME_NANOS;
+        }
+    }
 
     private record Waiter(long arrivedAtNanos, Consumer<Answer> callback) {}
 
@@ -71,7 +80,7 @@ final class PathCache {
     void fetch(ChunkKey key, ColorSet allowedColors, Consumer<Consumer<Answer>> loader, Consumer<Answer> callback) {
         Lookup lookup = new Lookup(key, allowedColors);
         long startedAtNanos = scheduler.getNanoTime();
-        if (entries.get(lookup) instanceof Entry entry) {
+        if (entries.get(lookup) instanceof Entry entry && !entry.isStale(startedAtNanos)) {
             counters.increment(Counters.Event.CACHE_HITS);
             answerMasked(new Waiter(startedAtNanos, callback), entry);
             return;

@@ -28,6 +28,7 @@ class PathCacheTest {
     private int networkSize = 40_000;
     private final PathCache cache = new PathCache(fixture.host, 1L << 30, () -> networkSize, new Counters());
     private Answer upstreamAnswer = FOUND;
+    private Duration upstreamLatency = LOAD_TIME;
     private int loadCount;
 
     private record Reply(Answer answer, Duration latency) {}
@@ -64,6 +65,20 @@ class PathCacheTest {
                 .filteredOn(reply -> !reply.answer().equals(FOUND))
                 .hasSize(1);
         assertThat(loadCount).isLessThan(10);
+    }
+
+    @Test
+    void latencyOfAnOverloadIsNotReplayedAfterIt() {
+        upstreamLatency = Duration.ofSeconds(3);
+        fetchKey(CHUNK.getKey());
+        upstreamLatency = LOAD_TIME;
+        fixture.scheduler.runFor(Duration.ofSeconds(4));
+        fetchAtIntervals(4, Duration.ofSeconds(20));
+
+        assertThat(loadCount).isEqualTo(2);
+        assertThat(replies)
+                .filteredOn(reply -> reply.latency().equals(LOAD_TIME))
+                .hasSize(3);
     }
 
     @ParameterizedTest
@@ -104,7 +119,7 @@ class PathCacheTest {
                 callback -> {
                     loadCount++;
                     Answer answer = upstreamAnswer;
-                    fixture.scheduler.schedule(LOAD_TIME, () -> callback.accept(answer));
+                    fixture.scheduler.schedule(upstreamLatency, () -> callback.accept(answer));
                 },
                 answer -> replies.add(
                         new Reply(answer, Duration.ofNanos(fixture.scheduler.getNanoTime() - startedAtNanos))));
