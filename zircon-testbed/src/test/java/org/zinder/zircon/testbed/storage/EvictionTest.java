@@ -35,6 +35,7 @@ class EvictionTest {
             Neighborhood nodes = new Neighborhood(archive);
             SimulatedNode first = nodes.getNode(0, 3);
             nodes.addCopyOnFullDisk(first);
+            archive.network.runUntil(() -> !nodes.pendingDeletions.isEmpty(), Duration.ofMinutes(2));
             assertThat(nodes.pendingDeletions).hasSize(1);
             first.getChunkStore().setCapacityBytes(1000L * Chunk.SIZE_BYTES);
             assertThat(archive.network.runUntil(() -> !isFull(first), Duration.ofHours(2)))
