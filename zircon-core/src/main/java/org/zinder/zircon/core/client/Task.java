@@ -251,11 +251,15 @@ final class Task implements Cancellable {
         }
         Attempt latest = attempts.getLast();
         Tunnel tunnel = latest.tunnel;
-        long startNanos = latest.sentAtNanos + tunnel.getLagAllowanceNanos();
+        long lagAllowanceNanos = tunnel.getLagAllowanceNanos();
         if (!isBulk()) {
             // A long round trip to the exit suggests slow links, on which greedy routing takes longer too.
             long roundTripNanos = tunnel.getRoundTripNanos();
-            return startNanos + roundTripNanos + Math.max(INTERACTIVE_HEDGE_NANOS, roundTripNanos * 3 / 2);
+            long delayNanos = roundTripNanos + Math.max(INTERACTIVE_HEDGE_NANOS, roundTripNanos * 3 / 2);
+            // The lag counts for the tunnel and again for greedy routing. Several slow answers suggest congestion.
+            long awaitedCount =
+                    openAttempts.stream().filter(attempt -> attempt.received).count();
+            return latest.sentAtNanos + (delayNanos + 2 * lagAllowanceNanos) * Math.max(1, awaitedCount);
         }
         Window window = latest.window == null ? tunnel.fetchWindow : latest.window;
         long expectedNanos = Math.max(tunnel.getTargetLatencyNanos(window), window.getRecentLatencyNanos() * 5 / 4);
@@ -265,7 +269,8 @@ final class Task implements Cancellable {
             // the queue that it joined, which may have been longer than the current one.
             expectedNanos = Math.max(expectedNanos, 2 * Math.max(drainNanos, window.getRecentLatencyNanos()));
         }
-        return startNanos + (expectedNanos + BULK_HEDGE_SLACK_NANOS) * attempts.size() * getDelayFactor();
+        long delayNanos = (expectedNanos + BULK_HEDGE_SLACK_NANOS) * attempts.size() * getDelayFactor();
+        return latest.sentAtNanos + lagAllowanceNanos + delayNanos;
     }
 
     private void finish(Answer answer, ColorSet colors) {

@@ -26,8 +26,8 @@ final class Tunnel implements Channel.Listener {
     private static final long SILENCE_SLACK_NANOS = 100_000_000;
     private static final long BROKEN_SILENCE_NANOS = 4_000_000_000L;
 
-    /** A round trip waits for a processor about 8 times, mostly for less than the longest recent wait. */
-    private static final int LAGS_PER_ROUND_TRIP = 4;
+    /** A round trip waits for a processor about this often. */
+    private static final int LAGS_PER_ROUND_TRIP = 8;
 
     /** The time for greedy routing, loss recovery and a queue that keeps the slowest link busy. */
     private static final long FETCH_TARGET_NANOS = 900_000_000;

@@ -29,8 +29,8 @@ public final class Peer implements Neighbor, Link.Listener {
     /** Covers the receiver's processing and uplink queue in the acknowledgement timeout. */
     private static final long ACKNOWLEDGEMENT_SLACK_NANOS = 50_000_000;
 
-    /** A request waits at the peer and its answer waits here. This host's lag stands for both. */
-    private static final int LAGS_PER_ROUND_TRIP = 2;
+    /** A request and its answer each wait at both ends. This host's lag stands for the peer's too. */
+    private static final int LAGS_PER_ROUND_TRIP = 4;
 
     private final PeerTable table;
     private final Scheduler scheduler;

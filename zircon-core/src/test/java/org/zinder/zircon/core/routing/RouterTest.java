@@ -53,7 +53,7 @@ class RouterTest {
     @Test
     void laggingHostWaitsLongerBeforeItReroutesAFetch() {
         List<Peer> silentPeers = connectSilentPeers();
-        fixture.setLag(Duration.ofMillis(200));
+        fixture.setLag(Duration.ofMillis(100));
         router.routeFromExit(
                 new Operation.Fetch(Chunk.of(new byte[Chunk.SIZE_BYTES]).getKey()), ColorSet.ALL, _ -> {});
 
