@@ -44,6 +44,9 @@ final class Puller {
     /** Copying yields the processor to fetches, unless few copies are left. */
     private static final Duration OVERLOADED_PULL_DELAY = Duration.ofSeconds(2);
 
+    /** A backlog older than this is copied at full speed, so that lasting overload cannot erode {@code durable}. */
+    private static final long MAX_YIELD_NANOS = Duration.ofMinutes(4).toNanos();
+
     private final RepairContext context;
     private final OverloadThrottle throttle;
     private final SourceHealth health;
@@ -55,6 +58,7 @@ final class Puller {
     private List<PullTask> tasks = new ArrayList<>(0);
     private long omittedTaskCount;
     private long graceEndNanos;
+    private long yieldEndNanos;
     private long nextStartNanos;
     private boolean incomplete;
 
@@ -90,6 +94,7 @@ final class Puller {
     void setPlan(RepairPlan plan, long latestLossNanos) {
         if (paced && getBacklogCount() == 0) {
             graceEndNanos = latestLossNanos + GRACE_NANOS;
+            yieldEndNanos = context.getNanoTime() + MAX_YIELD_NANOS;
         }
         view = plan.getView();
         tasks = plan.listTasksByPriority();
@@ -125,7 +130,9 @@ final class Puller {
                 return false;
             }
             if ((task.sources & available) != 0) {
-                if (paced && !hasFewCopies(task) && !throttle.tryAcquire(OVERLOADED_PULL_DELAY, alarm)) {
+                if (context.getNanoTime() < yieldEndNanos
+                        && !hasFewCopies(task)
+                        && !throttle.tryAcquire(OVERLOADED_PULL_DELAY, alarm)) {
                     return false;
                 }
                 tasks.remove(taskIndex);

@@ -62,6 +62,25 @@ class OverloadTest {
         }
     }
 
+    @Test
+    void lastingOverloadDelaysRepairByMinutesOnly() {
+        try (SimulatedNetwork network = new SimulatedNetwork(4, NetworkProfile.REFERENCE)) {
+            AtomicBoolean overloaded = new AtomicBoolean();
+            network.setHostWrapper((_, host) -> wrapHost(host, overloaded));
+            SimulatedNode publisher = network.addNodes(20, Role.PUBLISHER).get(1);
+            network.runUntilReady(Networks.JOIN_TIMEOUT);
+            Networks.saveChunks(network, publisher, 1500);
+
+            overloaded.set(true);
+            Networks.selectFifth(network).forEach(SimulatedNode::crash);
+            network.runFor(Duration.ofMinutes(3));
+            assertThat(countRepairBacklog(network)).isGreaterThan(1000);
+
+            network.runFor(Duration.ofMinutes(7));
+            assertThat(countRepairBacklog(network)).isZero();
+        }
+    }
+
     /** With fixed timeouts and rebuilding at full speed, 60% of these fetches fail. */
     @Test
     void saturatedSurvivorsOfALostFifthKeepServingChunksAndRebuild() {
@@ -106,6 +125,12 @@ class OverloadTest {
                 host.cryptography(),
                 host.chunkStore(),
                 host.stateStore());
+    }
+
+    private static long countRepairBacklog(SimulatedNetwork network) {
+        return network.getRunningNodes().stream()
+                .mapToLong(node -> getStatus(node).storage().repairBacklogCount())
+                .sum();
     }
 
     private static long getDialCount(SimulatedNode node) {
