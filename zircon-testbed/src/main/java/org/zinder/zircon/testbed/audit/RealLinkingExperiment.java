@@ -33,9 +33,9 @@ import org.zinder.zircon.node.runtime.ZirconNode;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.ClusterSettings;
 import org.zinder.zircon.testbed.cluster.Deadline;
+import org.zinder.zircon.testbed.cluster.EmulatedNetwork;
 import org.zinder.zircon.testbed.cluster.NodeClients;
 import org.zinder.zircon.testbed.cluster.Parallel;
-import org.zinder.zircon.testbed.impairment.NetworkProfile;
 
 /**
  * The linking check on production nodes, with QUIC sockets, real cryptography and SQLite stores. They run in this
@@ -44,7 +44,7 @@ import org.zinder.zircon.testbed.impairment.NetworkProfile;
 final class RealLinkingExperiment {
     private static final int NODE_COUNT = 24;
     private static final int EVENT_LOOP_COUNT = 4;
-    private static final int CONCURRENCY = 8;
+    private static final int CONCURRENCY = 24;
     private static final int TRIALS_PER_CHUNK = 2;
     private static final int CONTROL_CHUNK_COUNT = 100;
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
@@ -64,7 +64,8 @@ final class RealLinkingExperiment {
         try (TemporaryCluster temporary = new TemporaryCluster();
                 NodeThreads threads = new NodeThreads(EVENT_LOOP_COUNT)) {
             List<ClusterNode> entries =
-                    temporary.startNodes(ClusterSettings.createLocal(NODE_COUNT, NODE_COUNT, NetworkProfile.LOOPBACK));
+                    temporary.startNodes(ClusterSettings.createLocal(NODE_COUNT, NODE_COUNT, options.profile()));
+            EmulatedNetwork network = new EmulatedNetwork(temporary.cluster.readState());
             Optional<ProcessHandle> process = entries.getFirst().toProcess().findHandle();
             temporary.cluster.stop();
             // The data directories stay locked until the last thread has exited.
@@ -73,7 +74,7 @@ final class RealLinkingExperiment {
             List<ZirconNode> nodes = new ArrayList<>();
             try {
                 for (ClusterNode entry : entries) {
-                    nodes.add(experiment.startTracedNode(entry, threads));
+                    nodes.add(experiment.startTracedNode(entry, network, threads));
                 }
                 return List.of(experiment.measure(options, nodes));
             } finally {
@@ -82,7 +83,8 @@ final class RealLinkingExperiment {
         }
     }
 
-    private ZirconNode startTracedNode(ClusterNode entry, NodeThreads threads) throws IOException {
+    private ZirconNode startTracedNode(ClusterNode entry, EmulatedNetwork network, NodeThreads threads)
+            throws IOException {
         Tracer tracer =
                 new Tracer(Invite.read(entry.toDataDirectory().getInviteFile()).getMember());
         tracers.add(tracer);
@@ -96,7 +98,8 @@ final class RealLinkingExperiment {
                         ClusterSettings.DEFAULT_STORAGE_BYTES,
                         NodeConfig.NO_UPLOAD_LIMIT),
                 threads,
-                new NodeHooks(List.of(), host -> HostTap.wrapHost(host, tracer)));
+                new NodeHooks(
+                        List.of(network.createHandler(address, () -> false)), host -> HostTap.wrapHost(host, tracer)));
     }
 
     private Finding measure(AuditOptions options, List<ZirconNode> nodes) throws IOException, InterruptedException {

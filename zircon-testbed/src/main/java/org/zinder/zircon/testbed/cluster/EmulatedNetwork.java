@@ -12,12 +12,12 @@ import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 
 /** The profile and the partition. A node's conditions follow from its address, so all hosts agree on them. */
-final class EmulatedNetwork {
+public final class EmulatedNetwork {
     private final NetworkProfile profile;
     private final Set<InetSocketAddress> seeds;
     private volatile Set<InetSocketAddress> cutOffAddresses = Set.of();
 
-    EmulatedNetwork(ClusterState state) {
+    public EmulatedNetwork(ClusterState state) {
         profile = state.settings().profile();
         seeds = state.seeds().stream().map(Addresses::parse).collect(Collectors.toUnmodifiableSet());
     }
@@ -40,7 +40,7 @@ final class EmulatedNetwork {
         return !cutOff.isEmpty() && cutOff.contains(first) != cutOff.contains(second);
     }
 
-    DatagramImpairment createHandler(InetSocketAddress address, BooleanSupplier isDisconnected) {
+    public DatagramImpairment createHandler(InetSocketAddress address, BooleanSupplier isDisconnected) {
         return new DatagramImpairment(
                 profile,
                 getConditions(address),
