@@ -1,0 +1,101 @@
+# Overload after a mass failure
+
+At 40 nodes a core, [40,000 real nodes](full-scale-run.md) served 11% of their fetches in the minute after a fifth of the
+machines failed. The smallest reproductions were 3,200 real nodes (72%) and 200 simulated ones on shared cores (40%).
+
+## The cause
+
+A host is 42% busy at peak load. Replacing a fifth of everything takes about 45 dials a node: 25 for routing links, 11
+for spares, and the rest for ring links and guards. All were due within 16 s, the time in which dead links close, and
+needed several times the idle CPU. The event loops then lagged by 100 to 500 ms, and every timeout had a slack of 50 or
+100 ms. So each node took lag for failure, and reacted with more work:
+
+| Timeout | Reaction | On 3,200 real nodes |
+|---|---|---|
+| A hop's acknowledgement | Reroute, with the first attempt open | More reroutes than routed requests; 30 chunks served for each fetch |
+| A tunnel's receipt | Resend, probe all tunnels, build another at the urgent rate | 8.1 usable tunnels a node fell to 1.9 |
+| A fetch's answer | Hedge every 0.8 s | Twice as many retries as first attempts |
+
+The reroute budget did not help, since its burst of 100 is minutes of a node's traffic. The earlier throttle did not
+either. It let each node take a first step at once, and 40 first steps on one core are seconds of work.
+
+## Each change by itself
+
+    bin/zircon simulate fifth-at-once --nodes 1600 --nodes-per-core 40 --packet-cpu 110 --mix bench --path-cache 1MiB \
+      --warm-up 1m --duration 4m --seed 1
+
+The table shows failed fetches of popular chunks in the fault's minute, out of about 7,350, with one change left out.
+These are single runs, and seed 2 gave 0.6% with all changes, so a difference under 1% is noise. Commit `fe52984` holds
+the switches as patches, the rejected ones included.
+
+| Left out | Failed | p50 |
+|---|---|---|
+| Nothing | 1.3% | 1.2 s |
+| The lag in a peer's round trip, and so in acknowledgement timeouts | 47% | 4.3 s |
+| Delayed replacement of ring links | 11% | 1.3 s |
+| The lag in tunnel timeouts and hedges | 9.4% | 1.9 s |
+| The 2 minutes before a lost routing link is replaced | 2.8% | 2.0 s |
+| Delays in proportion to the lag, first step included | 1.6% | 1.4 s |
+| A delay for each tunnel that a node has | 1.2% | 1.2 s |
+| Repair that yields | 1.2% | 1.2 s |
+| Everything | 81% | failed |
+
+With 1,200 nodes and `--packet-cpu 135`, 4.4% failed. Three times the delays, with a single attempt for lookups, gave 0.5%.
+That single attempt also replaced the refusal of half the lookups, which had kept a joiner off the ring for minutes:
+without the refusals 0.8% failed. A delay of 2 s for each tunnel instead of 6 s failed as often, with a higher median.
+Repair has little to copy in these runs, so its yielding is kept for full stores without evidence from them.
+
+Only the later replacement of routing links acts on a host that keeps up. Without shared cores (`--nodes 2000 --load 600`,
+seeds 1 to 3), the fault minute's chunk p99 went from 1.46, 1.50 and 1.58 s to 1.43, 1.53 and 1.64 s. The document p99,
+of about 115 samples, went from 3.2, 3.6 and 3.5 s to 3.4, 3.3 and 3.3 s.
+
+## Three times the load showed a second loop
+
+3,200 real nodes ran on 10 machines of 8 cores, of which 2 lost power. Each row is one run. The fault came up to 15 s
+after the start of the reported minute, which always covered all its failures. The later builds include other changes of
+that hour, lower transport CPU among them.
+
+| Build | Load | Within 5 s | p99 | Chunks served for each fetch, at worst |
+|---|---|---|---|---|
+| Before | Peak | 72% of 12,228 | failed | 45 |
+| The changes above | Peak | 99.96% of 12,314 | 2.8 s | 5 |
+| With the longer delays | 3 times peak | 83% of 36,759 | failed | 8 |
+| And each hedge later than the last | 3 times peak | 96% of 36,944 | failed | 5 |
+| And larger multiples of the lag (`891034b`) | 3 times peak | 99.96% of 36,871 | 2.6 s | 2 |
+
+I had allowed 2 lags for a link's round trip and 4 for a tunnel's, reasoning that the measured lag is a peak and most
+waits are shorter. That was wrong: the slowest loop on a path decides, and it is seldom the node's own. The simulator
+agreed (`--nodes 800 --packet-cpu 110 --load 240`, 85% busy even after the recovery):
+
+| Lags for a link, a tunnel, a hedge | Failed |
+|---|---|
+| 2, 4, 4 | 50% |
+| 4, 4, 4 | 29% |
+| 2, 4, 12 | 14% |
+| 4, 8, 8 | 7.0% |
+| 8, 8, 32 | 4.7% |
+
+The code has 4, 8 and 16. It costs time where lag and failure coincide: at 100 ms of lag, a dead tunnel is noticed 0.8 s
+later. An event loop at peak load lags by 3 ms.
+
+The old build also stayed slow after it had recovered, with a p99 of 2.6 s on idle hosts. Path caches were replaying the
+latency of the overload, as they must to hide a hit. Such entries now expire after 10 s.
+
+## What did not help
+
+| Option | Result |
+|---|---|
+| A node-wide budget for hedges: 32, and one for every 10 requests | Never exhausted after a fault, since a node fetches a chunk every 10 s. Past the bandwidth limit (`steady --nodes 1000 --load 2500 --duration 2m`) it saved 3% of the chunk transfers. The document p99 stayed at 36 s, and the p95 rose from 17 to 22 s: those documents wait in queues, not for duplicates. |
+| Estimating the peers' lag from late acknowledgements | 0.7 to 1.4% failed against 1.3%, and any peer could influence it. |
+| Estimating it from the median delay of keepalives | On saturated real hosts it was 0 at the median node, and always below the node's own lag. |
+| A penalty on the reroute budget for each late acknowledgement | No change in the simulator. One real run gave 99.4%, but its lost hosts had only just rejoined and carried few tunnels. |
+| Two attempts instead of four for a chunk under overload | 1.5% against 1.3%. |
+| Waiting longer for a spare, and dialing it sooner | 1.9% against 1.3%. |
+
+## Limits
+
+- Nothing refuses fetches when they alone exceed the CPU. With 86 to 91% busy before the fault, about 10% failed after it.
+- Documents are slower on saturated hosts, since a node has fewer tunnels: up to 8.6 s among 44 in the last real run.
+- A node sees only its own lag. One slow machine among idle ones is bypassed by reroutes, as before.
+- Repair yields for the first 4 minutes of a backlog only. Without that limit, lasting overload would have made it slower
+  than churn.
