@@ -19,6 +19,8 @@ sender's peers. The count is of sealed requests, so a fetch that is sent again c
 | The reader probes the key itself | 0 | 0 |
 | The reader routes a count of the key itself | 2 | 0 |
 
+3a9c5ba added lookups to the check; I did not repeat that plant. Queries that the reader itself sends are still not followed.
+
 My first plants were in `FetchCoordinator` and were never reported. At 32 nodes the last hop nearly always holds the
 chunk, so that class probably did not run. A plant needs a positive control too.
 
@@ -37,6 +39,16 @@ the change applied to 2622141:
 
 The count is stationary. Repair rose in all four runs, by 14% on average, although a model with unbounded disks predicted
 that the history errs toward more traffic. These networks are small and noisy, but a run of four hours may understate repair.
+
+## Smaller replacements
+
+| Change | Verdict | Plant |
+|---|---|---|
+| `EvictionTest` waits for the deletion that it starts from (b9eed65) | Accepted | If a copy under eviction counts as committed, the test fails with 11 copies. |
+| `OverloadTest` no longer expects refused lookups, since that mechanism is gone (4f4e0f8) | Accepted | If an overloaded hop reroutes lookups, `RouterTest` fails. |
+
+Reading 4f4e0f8 showed that lasting lag limited routine repair to 16 kB/s or less, which is slower than churn. A
+scenario cannot show that, because one pull of a sampled key stands for 35 MB. 09d7a58 ends the delay after 4 minutes.
 
 ## The benchmark and the history checker
 
