@@ -37,7 +37,7 @@ final class Delivery extends ProcessEvent {
             receivingEnd.fail();
         }
         coreWaitMicros += (int) (backlogNanos / 1000);
-        return core.addWork(receivingEnd.isClosed() ? 0 : PacketModel.getPacketCount(sizeBytes));
+        return receivingEnd.isClosed() ? core.addWork(0) : core.addMessage(PacketModel.getPacketCount(sizeBytes));
     }
 
     @Override

@@ -12,7 +12,7 @@ final class LinkSweep {
     private static final double LAG_DECAY_PER_SWEEP = 0.8;
 
     /** The cost of an idle link end in each keepalive interval, in packets. */
-    private static final double PACKETS_PER_KEEPALIVE = 4.5;
+    private static final double PACKETS_PER_KEEPALIVE = 5.5;
 
     private static final double PACKETS_PER_LINK =
             PACKETS_PER_KEEPALIVE * INTERVAL_NANOS / Link.KEEPALIVE_INTERVAL.toNanos();
@@ -41,7 +41,7 @@ final class LinkSweep {
     private void sweep() {
         long latenessNanos = Math.min(process.getNanoTime() - dueNanos, INTERVAL_NANOS);
         lagNanos = Math.max(latenessNanos, (long) (lagNanos * LAG_DECAY_PER_SWEEP));
-        core.addWork(PACKETS_PER_LINK * process.transport.getOpenLinks().size());
+        core.addKeepalives(PACKETS_PER_LINK * process.transport.getOpenLinks().size());
         scheduleSweep(INTERVAL_NANOS);
     }
 }

@@ -9,6 +9,12 @@ final class SharedCore {
 
     private static final double MAX_COST_FACTOR = 4.0 / 3;
 
+    /**
+     * Most of a packet's cost is waking the thread, which a busy core saves. A chunk costs 5 ms alone on a link, and
+     * 1.3 ms inside a document (journal/cpu-and-memory.md).
+     */
+    private static final double BUSY_COST_FACTOR = 0.26;
+
     final NodeShard shard;
 
     private final long packetNanos;
@@ -24,6 +30,15 @@ final class SharedCore {
         return Math.max(0, busyUntilNanos - shard.events.getNanoTime());
     }
 
+    /** Queues a message. Its first packet includes the protocol's work, which a busy core does not save. */
+    long addMessage(int packetCount) {
+        return addWork(1 + (packetCount - 1) * getBatchingFactor());
+    }
+
+    void addKeepalives(double packetCount) {
+        addWork(packetCount * getBatchingFactor());
+    }
+
     /**
      * Queues the work for {@code packetCount} packets, and returns when the core reaches it. A chunk is not delayed by
      * its own work, which overlaps with its transmission.
@@ -34,5 +49,9 @@ final class SharedCore {
         busyUntilNanos = startNanos + workNanos;
         shard.statistics.cpuNanos += workNanos;
         return startNanos;
+    }
+
+    private double getBatchingFactor() {
+        return getBacklogNanos() > 0 ? BUSY_COST_FACTOR : 1;
     }
 }

@@ -178,7 +178,7 @@ final class SimulatedLink implements Link {
                 + drawLossDelayNanos(packetCount, recordActivity(departureNanos));
         if (process.core instanceof SharedCore core) {
             delivery.coreWaitMicros = (int) (core.getBacklogNanos() / 1000);
-            core.addWork(packetCount);
+            core.addMessage(packetCount);
         }
         if (packetCount > 1) {
             arrivalNanos += getSlowStartDelayNanos(delivery.sizeBytes, departureNanos);
