@@ -62,6 +62,49 @@ The first model had a 32-packet initial window and retransmitted every loss: col
 transport then gained parity packets and a 200-packet window, and the model follows it (0.70 s at 600 nodes). Charging
 the parity showed that repair paced at 22% of an uplink is 25.8% on the wire, above the goal of 25%.
 
+## Matching real runs
+
+Real cold chunks were 30 to 50% slower than simulated ones: 563 / 955 ms (p50 / p99) against 434 / 690 at 1,002 nodes, and
+721 / 1,209 against 540 / 806 at 40,000, with an estimated 3.8 to 5.4 hops against 3.2. I suspected QUIC first: slow start
+or a shrunken window on links that are new or long idle. That was wrong.
+
+| Suspect | Measurement | Share of the gap |
+|---|---|---|
+| New or idle connections | A chunk takes 66 to 67 ms on a new link and after 0.7, 5, 12 or 25 s of silence. The model had 65.3. | 1 ms a message, about 12 ms a fetch |
+| Pacing | 60 chunks take 985 ms, and the model had 937. With the transport's 95% it has 984. | Files only |
+| Dials; the round-trip estimate | 229 ms against 200; 104 to 109 ms against 100. | None at the median |
+| Loss recovery | Equal at 1% independent loss. In bursts, p99 of a chunk is 425 and 546 ms in two runs, and the model had 178. | None on `reference` |
+| The simulator's fast start-up | 3,200 nodes that grow by a tenth a second, or at the real 8 a second: p50 469 ms and 1.86 hops both. | None |
+| The cluster's own network | 4.7 ms (3,200 nodes) or 8.7 ms (40,000) on each of 5 to 7 round trips. | 30 to 60 ms |
+| Waiting for a shared core at 40% load | 469 ms, plus 28 for the network, against 502 with the queue. | About 5 ms |
+| The hop estimate | `routed_requests` includes lookups, which rise with load since tunnels are replaced after each file. With the new counter `routed_fetches`, one run has 1.85 hops where the ratio to all requests gives 2.25. | Unknown, upward |
+| **Measuring after a collapse** | Simulated, 3,200 nodes of that build: 502 / 750 ms and 1.9 hops before a collapse, and 610 / 990 ms and 2.4 hops in each of the next three minutes, at idle CPU. | +22% / +32%, hops +25% |
+
+Both slow runs had been measured minutes after an overload. Links that are chosen during one stay: a band keeps the first
+candidate that connects, which under load is not the nearest. I did not separate that from the path cache's replay of slow
+answers, which has since been limited. With the later overload handling, the same simulation is back at 501 ms two minutes
+after the fault.
+
+**Bursts.** Nothing reveals a loss at the end of a message, so the sender waits for a probe timeout, and the probe is
+often in the same burst. Applying that to every message gave 60 chunks a mean of 1,487 ms against the real 1,050, because
+on a busy link the next message reveals the loss. It now applies only if fewer than two messages have just left.
+
+**Shared cores.** The costs come from CPU measurements, never from latencies: 12,000 routed requests a second saturate 8
+cores, a chunk costs 4 to 5 ms on each link, and an idle host uses 31 to 35%.
+
+| Model, at 3,200 nodes | CPU at peak load; at three times that | Cold chunk | Within 5 s after the loss of a fifth, old build |
+|---|---|---|---|
+| Real | 42%; 50% | 506 / 770 ms | 72% |
+| Linear: 0.1 ms a packet, 20 ms a dial | 40%; 68% (at 0.11 ms) | 567 / 900 ms | 18% |
+| **Batches on a busy core, 10 ms a dial** | 40%; 50% | 502 / 750 ms | 82% |
+
+The linear model also overloaded its own joins. That left worse links, and at 40,000 nodes 3,148 were not ready after the
+join, which real nodes had passed at 70% CPU. Its cost of a dial had counted a join's messages twice. The two changes were
+made together. The 3,200-node runs prompted them, so they are no independent test.
+
+Not done: scans in the core still take 15% of a run (`Dialer.findResponsivePeer`, `NetworkSize.update`,
+`SegmentTable.countInboundSegments`).
+
 ## The trace check
 
 1. **Attribute a request to the event that caused it.** 90 of 43,745 fetches could not be followed, because a retry
