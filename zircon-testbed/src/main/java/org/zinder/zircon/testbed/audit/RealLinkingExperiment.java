@@ -126,11 +126,13 @@ final class RealLinkingExperiment {
                 .limit(chunkCount)
                 .toList();
         chunks.forEach(random::nextBytes);
+        // One publisher with a slow uplink would exceed the request timeout.
         Parallel.forEach(
-                chunks,
+                IntStream.range(0, chunkCount).boxed().toList(),
                 CONCURRENCY,
-                chunk -> retryUntil(
-                        () -> clients.putChunk(entries.getFirst(), chunk).statusCode() == 201));
+                index -> retryUntil(() -> clients.putChunk(entries.get(index % NODE_COUNT), chunks.get(index))
+                                .statusCode()
+                        == 201));
         return chunks.stream().map(NodeClients::computeKey).toList();
     }
 
