@@ -53,7 +53,7 @@ final class OriginExperiment {
     private List<Finding> run() {
         Share fieldControl = measureHopLimitControl();
         Share handshakeControl = measureThirdMessageControl();
-        observers = network.installInterceptors(StemObserver::new);
+        observers = network.installInterceptors(node -> new StemObserver(network, node));
         network.simulator.runFor(ROTATION_TIME);
         List<Observation> idle = listTunnels(tunnel -> tunnel.answeredAtNanos >= 0);
         network.simulator.runFor(CONTROL_TIME);
@@ -127,7 +127,7 @@ final class OriginExperiment {
     }
 
     private Share measureThirdMessageControl() {
-        observers = network.installInterceptors(ThirdMessageSender::new).stream()
+        observers = network.installInterceptors(node -> new ThirdMessageSender(network, node)).stream()
                 .map(sender -> sender.observer)
                 .toList();
         network.simulator.runFor(ROTATION_TIME.dividedBy(2));
@@ -172,8 +172,8 @@ final class OriginExperiment {
         private final StemObserver observer;
         private Cryptography.@Nullable TunnelCipher finishedCipher;
 
-        ThirdMessageSender(SimulatedNode node) {
-            observer = new StemObserver(node);
+        ThirdMessageSender(AuditNetwork network, SimulatedNode node) {
+            observer = new StemObserver(network, node);
         }
 
         @Override

@@ -24,6 +24,7 @@ final class StemObserver implements Interceptor {
 
     final List<Observation> observations = new ArrayList<>();
 
+    private final AuditNetwork network;
     private final SimulatedNode node;
     private final Map<Link, List<Observation>> observationsByLink = new HashMap<>(4);
 
@@ -67,7 +68,8 @@ final class StemObserver implements Interceptor {
         }
     }
 
-    StemObserver(SimulatedNode node) {
+    StemObserver(AuditNetwork network, SimulatedNode node) {
+        this.network = network;
         this.node = node;
     }
 
@@ -139,9 +141,13 @@ final class StemObserver implements Interceptor {
         }
     }
 
-    /** A message that arrives within the round trip is no reaction to the event. */
+    /**
+     * A message that arrives within the minimal round trip is no reaction to the event. The link's smoothed estimate is
+     * longer, and would hide every immediate reaction.
+     */
     private double measureDelay(Observation tunnel, long eventAtNanos) {
-        long delayNanos = node.getScheduler().getNanoTime() - eventAtNanos - tunnel.link.getRoundTripNanos();
+        long roundTripNanos = network.simulator.getRoundTripNanos(node, network.getRemoteNode(tunnel.link));
+        long delayNanos = node.getScheduler().getNanoTime() - eventAtNanos - roundTripNanos;
         return eventAtNanos < 0 || delayNanos < 0 ? NEVER : delayNanos;
     }
 }

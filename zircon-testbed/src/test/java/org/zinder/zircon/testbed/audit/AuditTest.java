@@ -32,7 +32,12 @@ class AuditTest {
     /** A close right after a handshake raises the guess from timing above 90%. */
     @Test
     void ownerGuessesStayFarBelowTheirControls() throws Exception {
-        assertThat(Experiment.ORIGIN.run(OPTIONS))
+        List<Finding> findings = Experiment.ORIGIN.run(OPTIONS);
+
+        // An owner replaces a closed tunnel at once, so a low figure means that the observer misses immediate
+        // reactions.
+        assertThat(findings.getLast().measured().value()).isGreaterThan(0.9);
+        assertThat(findings)
                 .filteredOn(finding -> finding.limit() != null)
                 .hasSize(2)
                 .allSatisfy(finding -> {
