@@ -36,8 +36,6 @@ public final class Exchange {
     private boolean responseStarted;
     private boolean keepAlive;
 
-    private record ProblemBody(String title, int status, String detail) {}
-
     Exchange(Connection connection, HttpRequest request) {
         this.connection = connection;
         this.request = request;
@@ -142,8 +140,7 @@ public final class Exchange {
         if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
             setHeader(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
         }
-        var content = new ProblemBody(status.reasonPhrase(), status.code(), String.valueOf(problem.getMessage()));
-        sendBytes(status, "application/problem+json", JsonMapper.shared().writeValueAsBytes(content));
+        sendBytes(status, "application/problem+json", problem.getBody());
     }
 
     /** Ends the response, and returns whether the connection can carry another request. */

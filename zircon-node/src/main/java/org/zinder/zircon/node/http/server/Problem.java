@@ -1,16 +1,21 @@
 package org.zinder.zircon.node.http.server;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import tools.jackson.databind.json.JsonMapper;
 
 /** An error response in the format of RFC 9457. Its detail holds no key, link or file name. */
 public final class Problem extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final int statusCode;
+    private final byte[] body;
+
+    private record Body(String title, int status, String detail) {}
 
     public Problem(HttpResponseStatus status, String detail) {
         super(detail, null, false, false);
         this.statusCode = status.code();
+        this.body = JsonMapper.shared().writeValueAsBytes(new Body(status.reasonPhrase(), status.code(), detail));
     }
 
     public static Problem badRequest(String detail) {
@@ -27,6 +32,10 @@ public final class Problem extends RuntimeException {
 
     public static Problem retryLater(String detail) {
         return new Problem(HttpResponseStatus.SERVICE_UNAVAILABLE, detail);
+    }
+
+    byte[] getBody() {
+        return body;
     }
 
     HttpResponseStatus getStatus() {
