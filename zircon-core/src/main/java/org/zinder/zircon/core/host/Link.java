@@ -38,9 +38,6 @@ public interface Link {
     interface Listener {
         void onMessage(Message message);
 
-        /** {@link #getRemoteAddress} has changed, and the link continues. */
-        default void onAddressChanged() {}
-
         /** The remote end closed the link, sent a malformed message or stopped responding. */
         void onClosed();
     }

@@ -237,13 +237,6 @@ public final class Peer implements Neighbor, Link.Listener {
         }
     }
 
-    /** The new status tells the peer its address, so that it tests its reachability again. */
-    @Override
-    public void onAddressChanged() {
-        contact = null;
-        table.sendStatus(this);
-    }
-
     @Override
     public void onClosed() {
         if (closed) {

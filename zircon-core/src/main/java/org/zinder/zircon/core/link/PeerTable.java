@@ -305,7 +305,7 @@ public final class PeerTable {
         }
     }
 
-    void sendStatus(Peer peer) {
+    private void sendStatus(Peer peer) {
         peer.sendStatusIfChanged(new PeerStatus(
                 incarnation,
                 peer.getLocalInterest(),

@@ -31,7 +31,7 @@ final class QuicCodecs {
 
     private static final int DATAGRAM_QUEUE_LENGTH = 64;
 
-    /** A link survives one fewer changes of its dialer's address. After another it times out and is dialed again. */
+    /** Spare paths let the close of a link reach the new address of its dialer, which then dials again at once. */
     private static final int MAX_PATHS = 4;
 
     /** A fallback only: {@link LivenessMonitor} closes a silent link sooner. */

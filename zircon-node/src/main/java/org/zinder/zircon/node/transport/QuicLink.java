@@ -250,33 +250,20 @@ final class QuicLink implements Link {
         }
         isRoundTripStale = false;
         roundTripRefreshNanos = System.nanoTime();
-        // Path 0 is the original one, and each change of the peer's address adds another.
-        for (int pathIndex = 0; ; pathIndex++) {
-            QuicConnectionPathStats path = channel.collectPathStats(pathIndex).getNow();
-            if (path == null) {
-                return;
-            }
-            if (path.active()) {
-
-                roundTripNanos = path.rtt();
-                // Not path.peerAddress(), whose port Netty 4.2.21 reports with swapped bytes.
-                updateRemoteAddress((InetSocketAddress) Objects.requireNonNull(channel.remoteSocketAddress()));
-                isLocal |= roundTripNanos < MAX_LOCAL_ROUND_TRIP_NANOS;
-                return;
-            }
+        QuicConnectionPathStats path = channel.collectPathStats(0).getNow();
+        if (path == null) {
+            return;
         }
-    }
-
-    private void updateRemoteAddress(InetSocketAddress current) {
-        if (!current.equals(remoteAddress)) {
-            remoteAddress = current;
-            // The scheduler may be the caller, and the listener sends a message.
-            context.eventLoop().execute(() -> {
-                if (listener != null && isOpen()) {
-                    listener.onAddressChanged();
-                }
-            });
+        if (!path.active()) {
+            // quiche never retransmits all that it sent on the original path, so streams would stall on an open link.
+            // The scheduler may be the caller, and closing clears its queues.
+            context.eventLoop().execute(() -> fail("the peer's address changed"));
+            return;
         }
+        roundTripNanos = path.rtt();
+        // Not path.peerAddress(), whose port Netty 4.2.21 reports with swapped bytes.
+        remoteAddress = (InetSocketAddress) Objects.requireNonNull(channel.remoteSocketAddress());
+        isLocal |= roundTripNanos < MAX_LOCAL_ROUND_TRIP_NANOS;
     }
 
     void addPartialBytes(long deltaBytes) {

@@ -30,23 +30,27 @@ class LinkFaultTest {
     }
 
     @Test
-    void linkSurvivesAChangeOfTheDialersPort() throws Exception {
+    void changeOfTheDialersPortClosesBothEndsInsteadOfLosingMessages() throws Exception {
         PortTranslator nat = new PortTranslator();
         Node acceptor = network.startNode(nat);
-        LinkEnd local = network.connect(network.startNode(), acceptor);
-        LinkEnd remote = take(acceptor.accepted());
+        Node dialer = network.startNode();
         for (int port = 2; port <= 4; port++) {
+            LinkEnd local = network.connect(dialer, acceptor);
+            LinkEnd remote = take(acceptor.accepted());
+            assertThat(remote.link.getRemoteAddress().getPort()).isEqualTo(port - 1);
             network.send(remote, TrafficClass.FETCH, List.of(createFrame(0, 32_768)));
             assertThat(take(local.messages)).isEqualTo(createFrame(0, 32_768));
-            nat.port.set(port);
-            network.send(local, TrafficClass.FETCH, List.of(createFrame(port, 100)));
-            assertThat(take(remote.messages)).isEqualTo(createFrame(port, 100));
+
+            int newPort = port;
+            network.run(() -> {
+                nat.port.set(newPort);
+                remote.link.send(createFrame(1, 32_768), TrafficClass.FETCH);
+                local.link.send(createFrame(2, 100), TrafficClass.FETCH);
+            });
+
+            assertThat(TestNetwork.await(remote.closed)).isTrue();
+            assertThat(TestNetwork.await(local.closed)).isTrue();
         }
-        network.send(remote, TrafficClass.FETCH, List.of(createFrame(0, 100)));
-        assertThat(take(local.messages)).isEqualTo(createFrame(0, 100));
-        network.run(((QuicLink) remote.link)::refreshRoundTrip);
-        assertThat(remote.link.getRemoteAddress().getPort()).isEqualTo(4);
-        assertThat(take(remote.changedPorts)).isBetween(2, 4);
     }
 
     @Test

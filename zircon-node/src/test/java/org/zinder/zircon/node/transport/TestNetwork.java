@@ -120,7 +120,6 @@ final class TestNetwork implements AutoCloseable {
         final Link link;
         final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
         final CompletableFuture<Boolean> closed = new CompletableFuture<>();
-        final BlockingQueue<Integer> changedPorts = new LinkedBlockingQueue<>();
 
         LinkEnd(Link link) {
             this.link = link;
@@ -138,11 +137,6 @@ final class TestNetwork implements AutoCloseable {
         @Override
         public void onMessage(Message message) {
             messages.add(message);
-        }
-
-        @Override
-        public void onAddressChanged() {
-            changedPorts.add(link.getRemoteAddress().getPort());
         }
 
         @Override
