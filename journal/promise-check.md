@@ -23,11 +23,19 @@ the manual and the commands' help, without reading the core, the node, the simul
 | A node with an old or empty disk gives no wrong answer | requirements | all of the above, with requests at starting nodes |
 | Logs, metrics, status and `state.json` hold no key, link or file name | `architecture.md`, `data-directory.md` | `no-traces` |
 | `cluster add` and `restart` return when the nodes can fetch | `testbed.md` | `available` applies from that moment |
-| The k copies are fsynced, and survive a power loss | `architecture.md` | **Not checked**: SIGKILL keeps the page cache |
 | The k copies are in the key's neighborhood | requirements | Only indirectly: other nodes find them |
-| No node holds both the requester's address and the serving node | requirements | **Not checked**: needs a node's memory |
-| Logs name no per-request peer; no field reveals the reader; cache timing | `architecture.md` | **Not checked** |
-| Directories, resumed uploads, tickets, limits, the browser page | `http-api.md`, `reading.md` | **Not checked** under faults |
+
+The [check of the manual](#the-check-of-the-manual) covers further promises once, without load. Neither check covers these:
+
+| Promise | Source | Why not |
+|---|---|---|
+| Saved chunks survive a power loss | `volunteering.md` | SIGKILL keeps the page cache. Only the order of fsync and acknowledgement was checked. |
+| No node holds both the requester's address and the serving node | requirements | Only a necessary condition was checked, in heap dumps. `zircon audit` is the authors' check. |
+| No field reveals the reader; cache timing; one malicious member; logs name no per-request peer | `threat-model.md`, `architecture.md` | They need a member that inspects or changes messages. |
+| Per-source limits and shares, the native memory limit, delays under overload | `protocol.md`, `transport.md`, `architecture.md` | They need a flooding member or a node's internal state. |
+| Routing, repair traffic and a hot file at 40,000 nodes | requirements | 100 nodes cannot show them. |
+| The browser page, NAT traversal, UPnP, systemd, the release archive, expiry after hours | `reading.md`, `home-networks.md`, `volunteering.md` | Not run |
+| The HTTP API's limits on connections, file requests and tickets; a failing fsync | `http-api.md`, `chunk-store.md` | Not run |
 
 ## How a black box sees k copies
 
@@ -102,7 +110,7 @@ restarted with it.
 nodes, at load 170. All other promises held, and all 157 chunks were read back. The remaining cause is not established.
 The next steps are a run on an idle machine, and a deadline with more than 0.2 s of margin.
 
-## Run 4: after the last fixes
+### Run 4: five scenarios, after more fixes
 
 At c27b90a, 100 processes on `reference`, load average 5 to 77:
 
@@ -110,4 +118,69 @@ At c27b90a, 100 processes on `reference`, load average 5 to 77:
 
 All nine checks held, the 5 s limit at starting nodes included. Every fetch at a healthy node of the main side succeeded, with
 a p99 of at most 1.5 s in each phase. All 1,050 acknowledged chunks had 12 or more copies at their acknowledgement and were read
-back. The 10-minute partition and the replacement of all nodes were last run at 4a81e11.
+back.
+
+### Run 5: all scenarios at full length, failed
+
+    bin/zircon cluster up --dir DIR --nodes 100 --profile reference    # commit 30ae880
+    bin/zircon history run --dir DIR --seed 1602918941
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 253 | 1,434 of 1,434 | 674 | 135 of 135 |
+| A fifth killed | 119 | 1,332 of 1,332 | 1,180 | 120 of 120 |
+| Their restart with old disks, and after | 115 | 2,050 of 2,050 | 720 | 185 of 185 |
+| A fifth paused, and after | 87 | 2,313 of 2,313 | 1,423 | 219 of 219 |
+| A fifth cut off for 10 minutes, and after | 171 | 11,591 of 11,591 | 1,262 | 1,065 of 1,065 |
+| A fifth restarted with empty disks, and after | 220 | 2,516 of 2,516 | 1,772 | 233 of 233 |
+| All killed and restarted, and after | 336 | 1,553 of 1,553 | 709 | 141 of 141 |
+| A tenth replaced each minute, ten times, and after | 186 | 13,740 of 13,740 | 1,286 | 1,241 of 1,241 |
+| Read-back | | 3,627 of 3,627 chunks, 181 of 181 files | 704 | |
+
+Every chunk had at least 12 copies at its acknowledgement and at the end. The cut-off side served 1,297 of 2,629 fetches
+and refused the rest. It refused 240 chunk inserts, and acknowledged 5 pending ones only after the partition healed.
+
+**`answer-within-5-s` was broken 21 times; the other eight checks held.** All 21 were 503 answers from starting nodes,
+after 5.02 to 6.73 s: 4 in `wipe-fifth`, 15 in `restart-all` and 2 in `replace-all`, at load 150 to 305. Twenty were
+sent within 2 s of the first request that their node answered. A warm node on the cut-off side refused after 4.61 s at
+the median and 4.71 s at most, so the late answers took up to 2.1 s longer than usual. Other clusters,
+including the one that checked the manual, shared the host. Run 4 had passed with a load of at most 77, so its
+result did not show that the defect of runs 1 and 3 was gone.
+
+The checker's tests passed at this commit, so it still detects the three planted defects:
+
+    mvn -pl zircon-testbed -am test -Dtest=HistoryRunTest,HistoryCheckerTest -Dsurefire.failIfNoSpecifiedTests=false
+
+## The check of the manual
+
+The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
+through the CLI, HTTP and the documented files, on 20 `zircon node` processes on loopback. It is
+`journal/manual_check.py` in commit a89f660. `OLD` is a checkout of 1de4bcd, and `NEW` one of 30ae880.
+
+    python3 manual_check.py OLD NEW DIR old upgrade http cli resume admission heaps disks traces minority fsync full traces stop
+
+**It found no broken promise.**
+
+| Promise | Source | Method and result |
+|---|---|---|
+| Stored formats keep opening | `formats/` | 1de4bcd wrote the authority, invites, 20 data directories, 5 links and 100 chunks. Half of its nodes were killed and half stopped. 30ae880 read all of it, with the same tokens. |
+| An acknowledgement follows 12 fsyncs | `architecture.md` | `strace` recorded the slot file's writes and fsyncs, and delayed each node's fsyncs by 0 to 180 ms. At the 201, 49 of 50 chunks were fsynced on 12 nodes and one on 13. |
+| The reader's color sees no key | `architecture.md` | After a reader requested 40 absent keys, the 5 heaps of her color had none, garbage included. The other 15 had 15 to 40 each. |
+| No key, link, name or plaintext is recorded | `architecture.md`, `data-directory.md` | None in 62 logs, metrics and status answers. No link, name, plaintext or sampled absent key in 310 paths on disk. |
+| Secrets are readable by their owner only | `formats/`, `publishing.md` | All 310 paths and the resume file, with umask 022 |
+| A host without an invite gets no reply | `transport.md` | None to 100 datagrams. `get` with another network's invite exits with 75. |
+| An invite in two processes is reported | `volunteering.md` | Both report `invite_conflict`, and the first stays ready. |
+| A damaged or outdated store gives no wrong answer | `chunk-store.md` | Four nodes restarted with every slot corrupt, a corrupt index, a truncated slot file and an earlier copy of the store. 2,400 of 2,400 fetches at other nodes succeeded. |
+| A minority neither denies nor acknowledges | `storage.md` | With 8 of 20 nodes, 16 of 16 inserts got 503 and 208 of 208 fetches succeeded. `put`, and `get` of an absent link, exit with 75. |
+| A full network refuses inserts and loses nothing | `storage.md` | With all quotas below the stored size, 24 of 24 inserts got 503. All 210 chunks and 6 links were read, and each of those chunks kept 12 index entries or more. |
+| `put` and `get` resume | `publishing.md`, `reading.md` | A 30 MB file, after SIGKILL of the publisher's node and of `get`. The saved transfer volume was not measured. |
+| Exit codes, with one `zircon:` line | `cli.md` | 0, 1, 2, 3 and 75 in 19 cases, and 143 after SIGTERM. A damaged `config.toml`, `state.json` or `format-version` is refused. |
+| Statuses, ranges, conditions, tickets and sessions | `http-api.md` | 28 cases, including the token, `Host`, `Origin`, size limits and sign-out |
+
+Two of the script's assertions failed because they expected more than the manual promises:
+
+- The error for an unknown format version names the directory and not the file. The assertion was corrected.
+- Eight minutes after every slot of one node was corrupted, 86 of 160 chunks had 11 intact copies instead of 12. In each
+  case the twelfth was a corrupt slot that this node still indexed. It had replaced 112 of its 750 chunks, and reported
+  `catching_up` for 4.6 minutes. Finding many corrupt slots evidently does not speed up the 30-day scrub, so such a disk
+  counts as a replica until then. The committed script still has this assertion.
