@@ -12,7 +12,7 @@ needed several times the idle CPU. The event loops then lagged by 100 to 500 ms,
 
 | Timeout | Reaction | On 3,200 real nodes |
 |---|---|---|
-| A hop's acknowledgement | Reroute, with the first attempt open | More reroutes than routed requests; 30 chunks served for each fetch |
+| A hop's acknowledgement | Reroute, with the first attempt open | More reroutes than routed requests; 45 chunks served for each fetch |
 | A tunnel's receipt | Resend, probe all tunnels, build another at the urgent rate | 8.1 usable tunnels a node fell to 1.9 |
 | A fetch's answer | Hedge every 0.8 s | Twice as many retries as first attempts |
 
@@ -52,7 +52,7 @@ of about 115 samples, went from 3.2, 3.6 and 3.5 s to 3.4, 3.3 and 3.3 s.
 ## Three times the load showed a second loop
 
 3,200 real nodes ran on 10 machines of 8 cores, of which 2 lost power. Each row is one run. The fault came up to 15 s
-after the start of the reported minute, which always covered all its failures. The later builds include other changes of
+after the start of the reported minute, which covered the whole overload. The later builds include other changes of
 that hour, lower transport CPU among them.
 
 | Build | Load | Within 5 s | p99 | Chunks served for each fetch, at worst |
@@ -65,7 +65,7 @@ that hour, lower transport CPU among them.
 
 I had allowed 2 lags for a link's round trip and 4 for a tunnel's, reasoning that the measured lag is a peak and most
 waits are shorter. That was wrong: the slowest loop on a path decides, and it is seldom the node's own. The simulator
-agreed (`--nodes 800 --packet-cpu 110 --load 240`, 85% busy even after the recovery):
+agreed (`--nodes 800 --packet-cpu 110 --load 240`, about 85% busy even after the recovery):
 
 | Lags for a link, a tunnel, a hedge | Failed |
 |---|---|
@@ -87,7 +87,7 @@ latency of the overload, as they must to hide a hit. Such entries now expire aft
 |---|---|
 | A node-wide budget for hedges: 32, and one for every 10 requests | Never exhausted after a fault, since a node fetches a chunk every 10 s. Past the bandwidth limit (`steady --nodes 1000 --load 2500 --duration 2m`) it saved 3% of the chunk transfers. The document p99 stayed at 36 s, and the p95 rose from 17 to 22 s: those documents wait in queues, not for duplicates. |
 | Estimating the peers' lag from late acknowledgements | 0.7 to 1.4% failed against 1.3%, and any peer could influence it. |
-| Estimating it from the median delay of keepalives | On saturated real hosts it was 0 at the median node, and always below the node's own lag. |
+| Estimating it from the median delay of keepalives | On saturated real hosts it was 0 at the median node, and under 60 ms at nine of ten. |
 | A penalty on the reroute budget for each late acknowledgement | No change in the simulator. One real run gave 99.4%, but its lost hosts had only just rejoined and carried few tunnels. |
 | Two attempts instead of four for a chunk under overload | 1.5% against 1.3%. |
 | Waiting longer for a spare, and dialing it sooner | 1.9% against 1.3%. |
