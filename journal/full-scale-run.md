@@ -2,7 +2,8 @@
 
 The question was whether the simulator's predictions hold on real sockets. [The results](../docs/full-scale.md) are in
 the manual; this is what broke. Every figure is from one run on AMD EPYC virtual machines, whose traffic passes through
-tunnels on their own cores, with the `reference` profile. About 530 core-hours were spent, nearly all on the largest run.
+tunnels on their own cores, with the `reference` profile. About 530 core-hours went into the runs up to 40,000
+nodes, and 160 into [the fix for their collapse](overload.md) and the runs that followed it.
 
 ## 4,056 nodes on 13 machines of 4 cores: joins saturate
 
@@ -67,11 +68,12 @@ A forwarded request earns a fifth of a reroute, and the first attempt stays open
 Lost routing links lengthen the paths, and every node without guards or spares keeps starting lookups. The reroutes sat
 exactly at the budget. Smaller networks have paths too short to show this.
 
-An overloaded hop now refuses half of the requests that carry no chunk, which leaves under one successor a hop. The
-evidence is one recovery, and the network had once begun to recover without it. A limit on the lookups that a node
-starts would also help, but it would not bound the growth along a path, and was not tried.
+The fix made an overloaded hop refuse half of the requests that carry no chunk, which left under one successor a hop.
+The evidence is one recovery, and the network had once begun to recover without it. A limit on the lookups that a node
+starts would also help, but it would not bound the growth along a path, and was not tried. A single open attempt for
+each lookup has since replaced the refusals.
 
-### Fetches multiply too, and that is not fixed
+### Fetches multiply too
 
 Under load, the loss of a fifth broke most tunnels: 8.4 a node fell to 1.7 in 10 s and to 0.3 in 30 s. Lookups stayed
 bounded this time, at about 2,000 routed requests a second on each host. But for 95 client attempts a second, a host
@@ -79,8 +81,32 @@ answered 560 fetches from stores, caches and merged requests. Rerouted copies of
 Repair added 2 to 4 MB/s on each host, and rebuilding added 100 to 290 dials a second. With 40 nodes a core, 11% of
 the fetches in that minute finished within 5 s. All failures were retry-later or errors, never a wrong answer.
 
-Next to try, each alone: no reroute after a late acknowledgement while the node itself lags; a node-wide budget for the
-client's hedges; repair that pauses under overload; and the same fault at 10 nodes a core.
+[Timeouts that include the lag, and slower rebuilding](overload.md), removed this loop on 3,200 nodes.
+
+## 6,400 nodes on 20 machines of 8 cores, after the fix
+
+A second run with 40,000 nodes was not affordable. This one kept the 40 nodes a core and the load of each node, and took
+68 core-hours. It joined 1.6 times as fast on each host as the large run, and preloaded at 650 kB/s, near the rate that had
+collapsed it. Every sampled node stayed ready during the preload.
+
+The loss of a fifth saturated the hosts for about 15 s. Tunnels fell from 8.4 a node to 7.4, and 99.85% of that minute's
+fetches finished within 5 s. Two phases that had never run at size missed the promise:
+
+- **The flash crowd**, scaled to 16 downloads a second. I expected 75% CPU, from the cost of popular chunks on 3,200 nodes,
+  and got 96%. Only 57% of the chunk fetches succeeded in the worst 10 s. It did not collapse: nodes kept 8 tunnels, and
+  were back at 99.6% in the 10 s after the crowd. But a quarter of the routed requests were reroutes, so CPU is still
+  wasted past saturation. Stores answered 57% of the fetches, probably because a path cache of 1 MiB holds 32 of the document's 214
+  chunks. At 38% of the rate the hosts were 50% busy, and nothing failed.
+- **The cut-off fifth.** It had to rebuild four fifths of its links, and was saturated for 50 s. I had not expected the
+  healing to be worse: for 10 s, 1% of its fetches succeeded. Its nodes dialed 3.3 times a second, and status requests
+  waited up to 650 ms. The probable cause is that ring dials are throttled only after a loss, and a merge is none. Inbound
+  handshakes are not throttled at all. Neither has been changed.
+
+Uploads of a 300 MB video took 203, 267 and 312 s during the preload, on an uplink that allows about 150 s. The two slower
+uploaders had estimated their uplinks at 1.98 and 1.74 MB/s, instead of 2.5.
+
+A last run repeated the 1,002 nodes without faults, after an unsaturated preload. Cold chunks had a p50 of 455 ms and a
+p99 of 679 ms (2,700 samples), against 563 and 955 ms before. A fetch cost 14 ms of CPU.
 
 ## The simulator against the real runs
 
