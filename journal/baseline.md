@@ -51,10 +51,61 @@ all nodes; in the long run the slowest of 972 took 6.8 s.
 
 ## The long run on three hosts
 
-A p99 needs 1,000 documents, so [setup A](../docs/performance.md#real-processes) ran once, for 18 minutes. Its document
+A p99 needs 1,000 documents, so [setup A](#setups-a-to-c) ran once, for 18 minutes. Its document
 p99 was 4.07 s (3.9, 4.1 and 4.1 s by host), and all 1,959 acknowledged items were read back after the crashes.
 
 - The hosts started up to 68 s apart. Two of them missed the first attempt at a crash, which killed only 6 nodes, during
   the last minute of one host's steady run. The crash was then repeated on all hosts with the remaining 96 nodes.
 - The preload saturated all three VMs, because every JVM was still compiling. 100 processes need more than 24 cores then.
 - The build preceded the 15 ms acknowledgement interval.
+
+## Setups A to C
+
+These figures come from about 100 nodes, not 40,000, on `reference` and without churn. Path caches are off, so every read
+is cold. All machines are AMD EPYC VMs. No run returned wrong bytes or a false not-found.
+
+| Setup | Machines and commit | Load |
+|---|---|---|
+| A | 102 processes on three 8-core VMs, c97486f | 18 minutes at 210 chunks/s, 20 times the peak per node. Then 17 of the remaining 96 processes were killed. |
+| B | 100 processes on one 32-core VM, 346db4d | Three runs of 40 s at 350 chunks/s, on JVMs that have just started |
+| C | One node process, and 99 nodes in another, on one 8-core VM; with the offloads | One transfer at a time |
+
+| Measure | Goal | Result | Samples | Setup | Met |
+|---|---|---|---|---|---|
+| **Cold 7 MB document, p99** | 4 s | **4.07 s** (p50 2.42, maximum 6.1) | 1,005 | A | no |
+| | | maximum 6.4, 3.8, 5.8 s | 16 each | B | |
+| Cold chunk, p99 | 1.4 s | 0.72 s (p50 0.43) | 9,720 | A | yes |
+| | | 0.99, 0.78, 0.78 s | 1,000 each | B | |
+| Cold chunk, p99, in the minute after a fifth crashes | 2.5 s | 1.32 s (maximum 2.5) | 1,447 | A | yes |
+| | | 1.45, 1.32, 1.40 s in the first 25 s; 3 of all 3,268 fetches refused | 1,050 each | B | |
+| Document, p99, same minute | 7 s | maximum 5.5 s (p50 2.8) | 59 | A | too few samples |
+| 300 MB video | 45 s | 49.7, 42.1, 41.8 s | 3 | B | 2 of 3 |
+| | | 32.9, 36.6 s | 2 | C | yes |
+| First megabyte, p95 | 3 s | 1.5, 1.2, 1.4 s | 3 | B | too few samples |
+| Seek, p95 | 3 s | 2.21 s | 120 | A | yes |
+| | | 3.01, 2.33, 2.30 s | 20 each | B | |
+| Seek in Chromium, until playback resumes | 3 s | 1.0 to 2.9 s; playback starts in 1.2 to 1.4 s | 21; 7 | 100 nodes in one process, busy VM | yes |
+| Insert, p50 | 2.5 s | 1.62 s (maximum 6.8; 29.8 in B) | 972 | A | yes |
+| Publishing 300 MB | 180 s | 164 s | 1 | C | yes |
+| | | 272, 289, 356 s for 366 MB per host, on saturated CPUs | 3 | A | no |
+| `zircon get` over `curl`, small file | 0.5 s | 0.38 s (medians 0.98 and 0.61), without the start-up cache | 11 each | C | yes |
+| CPU per fetch, with the impairment's own cost | 4 ms | 18 ms | 228,510 | A | no |
+| | | 37, 30, 33 ms, with JIT warm-up | 14,200 each | B | |
+| The same on `loopback` | 4 ms | 4.7, 3.7 ms | 4,530 each | 40 nodes in one process | 1 of 2 |
+| Peak resident memory of each process | 160 MiB | 151 to 170 MiB, median 158 | 102 | A | no |
+| | | mean 130; largest 158, 164, 152 MiB | 100 each | B | |
+
+Not measured in these setups: `mixed`, the flash crowd, the highest load, repair traffic, and memory with a 50 GB store.
+The method above has B's commands. C times `zircon put` and `zircon get` on a node from `cluster add`. A runs this on each host, as in
+[Many hosts](../docs/testbed.md#many-hosts):
+
+```sh
+bin/zircon cluster up --dir c --network net --host "$host" --first-port 7000 --nodes 34 \
+  --profile reference --path-cache 0 --join-rate 0.6
+bin/zircon bench preload --dir c --seed "$seed" --host-index "$index" --host-count 3 \
+  --cold-chunks 300 --popular-chunks 20 --documents 8 --video-files 0 --seeks 1
+load="--dir c --zipf-rate 0 --insert-rate 0.3 --document-rate 0.31"
+bin/zircon bench run $load --duration 18m --warm-up 30s --cold-rate 3 --seeks 40
+bin/zircon bench run $load --duration 65s --warm-up 1s --idle 1s --cold-rate 8 --kill-fifth-at 5s --start-at "$time"
+bin/zircon bench read-back --dir c
+```

@@ -53,3 +53,30 @@ first insert window is 6 instead of 20.
 | 100 nodes, one publisher, 3,000 chunks (39.3 s at the uplink's rate) | 44.8 s | 45.0 s |
 | 100 nodes, 20 publishers, a document each | 46.0 s, 173 failed, 10,639 coordinated | 25.1 s, none failed, 4,572 coordinated |
 | 16 nodes, 5 publishers, a document each | 62.2 s, 500 of 1,140 failed | 27.3 s, none failed |
+
+## Work stealing, after all
+
+Real nodes had a document p99 of 4.07 s. We logged each request and answer of 120 documents, on 100 real nodes in one
+process at 1.2 documents a second. The transport was not the cause: congestion windows stayed at or above their floor, and
+uplink estimates were near the true rate.
+
+In the slowest documents all requests were out after 1.3 to 2.1 s. One guard, which several documents shared, then
+delivered 10 to 20 chunks a second for up to 3 s more, while the other tunnels were idle. Hardly any hedge was sent,
+because the hedge delay follows the tunnel's latest latency, which grows as its queue drains. The tails that had made
+duplicates look useless, above, came from a network with less load per node.
+
+`WorkStealer` estimates each tunnel's interval between answers. Once nothing is queued, it repeats the slowest tunnel's
+newest requests through the fastest, while that should gain time, and at most once for 5 answers.
+
+| Simulated document time in s, p50 / p99; 30ae880 with a mix of 96% documents for the first two rows | Without | With |
+|---|---|---|
+| 100 nodes, 260 chunks/s, seeds 1 to 3, about 1,000 documents each | 2.32 / 4.08, 2.26 / 4.02, 2.33 / 3.84 | 2.25 / 3.47, 2.23 / 3.20, 2.27 / 3.38 |
+| 200 nodes, `mixed`, 60 chunks/s, 590 documents | 6.98 / 12.46, maximum 15.0 | 6.28 / 11.28, maximum 17.3 |
+| 600 nodes at 25 times the peak load, 910 documents | 4.32 / 17.95 | 3.33 / 15.71 |
+
+- On real nodes, where each of 264 documents drew at random whether to steal, p90 fell from 4.62 to 4.13 s and p98 from
+  5.51 to 4.89 s, for 16 duplicates per document. That build had no limit on duplicates.
+- The required gain matters little: 250, 400 and 600 ms gave a p99 of 3.49, 3.44 and 3.50 s, against 3.68 s without. An
+  initial window of 12 gave 3.47 s, and one of 26 gave 3.92 s.
+- In that real run the median fell from 3.4 s in the first minute after a restart of all nodes to 2.6 s in the fourth.
+  Tunnels that were built while few nodes were up probably share those nodes until they expire. This was not confirmed.

@@ -65,8 +65,72 @@ per chunk and hop, for both ends and the impairment.
 A dial costs 24 ms in `TransportBenchmark`. The profile of that whole process has 24% in the JIT compilers and only 4% in
 BoringSSL's handshake, so a cheaper key exchange would gain little, and nothing was changed.
 
-Not tried: reading streams once per batch and not per datagram (9% of the samples), and avoiding Netty's visit of every
-writable stream after each datagram (4%).
+## One process for each node
+
+The runs above share one warm JVM, which hides two costs. These used 32 processes on 8 cores of a busy 32-core VM:
+
+    bin/zircon cluster up --dir c --nodes 32 --profile reference --path-cache 0 --join-rate 4
+    bin/zircon bench run --dir c --zipf-rate 0 --insert-rate 0 --cold-rate 100 --document-rate 0
+
+### A young node had no cryptographic intrinsics
+
+A preload ran at 0.2 MB/s for 30 s and ended at 7 MB/s. Minutes later `GHASH.blockMult`, the Java fallback, still had 5%
+of the event loops' samples and 23% of the HTTP and disk threads'. C2 uses the AES-GCM intrinsic only when it compiles the caller,
+which runs once per chunk. At the real peak load that takes hours. `node.options` now lowers the thresholds of four such
+callers.
+
+| us per 32 KiB of AES-GCM, in a loop that encrypts and decrypts | Chunks 21 to 40 | 81 to 160 | 321 to 640 | 1,281 to 2,560 |
+|---|---|---|---|---|
+| Default thresholds | 658 | 710 | 688 | 45 |
+| **Lowered** | 90 | 57 | 38 | 25 |
+
+### Wakeups
+
+A lone chunk cost the event loops 30 ms and 130 wakeups. Even the heap trimmer's trivial check cost 0.14 to 0.25 ms per
+wakeup on this VM. `WakeupCoalescer` sleeps while a message is incomplete. The variants alternated every 3.6 s in one
+cluster, for 6 rounds:
+
+| Sleep | Event loop ms per fetch (range) | Wakeups per fetch | A document's root, p50, in another run with 100 nodes in one process |
+|---|---|---|---|
+| None | 32.1 (29.2 to 37.2) | 139 | 440 ms |
+| **2 ms** | 28.9 (26.6 to 31.9) | 102 | 449 ms |
+| 4 ms (rejected: latency is the main goal) | 25.3 (22.4 to 29.4) | 84 | 471 ms |
+
+- The impairment delivers once per millisecond, and a real 20 Mbit/s link every 0.6 ms, so a real node should gain more.
+  The impairment also pays the sleep twice, at the socket and at its timer. It was not changed.
+- Acknowledging only when a message is complete saved 5% of the wakeups and no CPU (25.4 against 25.1 ms). An interval of
+  24 ms gave 24.8 ms. Both were dropped.
+
+### What is left
+
+The profile is flat. With the 4 ms sleep, the event loops had 74% of all samples and the JIT compilers 10%.
+
+| Share of the event loops' samples, for lone chunks | |
+|---|---|
+| Kernel, half of it sleeping and waking | 22% |
+| quiche and BoringSSL | 21% |
+| The impairment's own code, without the wakeups that it adds | 8% |
+| Protocol logic and tunnel cryptography | 5% |
+| Netty's visit of writable streams; reading streams for each datagram | 3.6%; 3% |
+| The rest, mostly Netty's pipelines, buffers and timers | 37% |
+
+The same code costs 4.5 to 5.4 ms per fetch on `loopback` in one process (30ae880, load average over 80; the first run
+gave 8.1 ms and completed only 1,591 of 4,530 chunks, which was not examined). It costs 9 to 10 ms on `reference` with 100
+nodes in one process, and 22 to 36 ms in separate processes. The likely cause is cold caches after each wakeup; the VM has no hardware
+counters to confirm that.
+
+The two stream items were therefore left alone. The remaining large step is QUIC packets of 16 KB that the parity layer
+splits into datagrams. We estimate its gain at a quarter, which would not reach 4 ms, and did not build it.
+
+### Dials and idle nodes
+
+A handshake is 25 datagrams. A dial and its close cost 7.8 ms at both ends together in a warm JVM (458 dials): 41% in
+quiche and BoringSSL, 12% in the kernel and 11% in verifying certificates. The earlier 24 ms included JIT compilation and
+links that were never closed. No part is worth changing, so only fewer dials make a join cheaper.
+
+An idle process with 31 links used 7.5 ms a second: 3.3 in the event loop, 2.6 in the testbed's polling of `cluster.json`,
+and 0.6 in the heap trimmer. This was not improved. Starting a process and joining cost 14 to 19 CPU-seconds, of which
+over 40% is JIT compilation. An ahead-of-time cache for nodes is untried.
 
 ## Memory
 
@@ -88,6 +152,20 @@ is a pause every 2 to 4 s during a transfer, of 57 to 136 ms on a VM at a load a
 
 After 18 minutes of relaying documents, 102 processes had peaks of 151 to 170 MiB, so the goal is still narrowly missed.
 About 120 MiB lie outside the heap, among them 20 MiB of compiled code and 29 MiB of class metadata.
+
+Two runs then gave each of four sets of JVM options to 8 of 32 processes, under 147 chunks a second for 80 s. Each variant
+has the figure of its own run's control in parentheses.
+
+| Options | Median peak, MiB | Event loop CPU in the last 40 s, s | CPU until ready, s |
+|---|---|---|---|
+| Netty on `Unsafe` | 137 (137) | 4.0 (3.8) | 14.6 (15.3) |
+| `Unsafe`, later C1 compilation and less C1 inlining | 128 (137) | 4.2 (3.8) | 16.4 (15.3) |
+| `Unsafe`, C2 alone, threshold 5,000 | 121 (137) | 4.6 (3.8) | 17.6 (15.3) |
+| Less C1 inlining | 139 (138) | 3.3 (3.3) | 17.2 (16.4) |
+| The same, C1 later, C2 earlier, and no relocation of the class archive | 133 (138) | 3.1 (3.3) | 17.2 (16.4) |
+| **C2 alone, threshold 1,500** | 123 (138) | 3.3 (3.3) | 19.3 (16.4) |
+
+Test clusters with several nodes in a process keep tiered compilation.
 
 ## Retries while publishing
 
