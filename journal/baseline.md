@@ -59,6 +59,36 @@ p99 was 4.07 s (3.9, 4.1 and 4.1 s by host), and all 1,959 acknowledged items we
 - The preload saturated all three VMs, because every JVM was still compiling. 100 processes need more than 24 cores then.
 - The build preceded the 15 ms acknowledgement interval.
 
+## The baseline against 30ae880
+
+The commits ran alternately on an idle 32-core VM, each on its own copy of one preload. The baseline ran only
+`bin/benchmark DIR restart`, selected with `ZIRCON`. That step starts 10 s after the last JVM is ready and fetches about
+370 chunks a second. 30ae880 went on to [the other steps](../docs/performance.md#real-processes). Times are in seconds.
+
+| Measure | Samples per run | `baseline` | 30ae880 |
+|---|---|---|---|
+| Cold chunk, p99 | 1,125 | 0.81, 0.84, 0.83 | 0.83, 0.78, 0.80 |
+| Document, p50 | 27 | 3.4, 3.8, 3.6 | 3.0, 2.5, 2.8 |
+| Document, maximum | 27 | 6.9, 6.5, 7.0 | 3.8, 4.3, 3.9 |
+| Video | 1 | 60.9, 66.7, 54.7 | 48.3, 42.3, 50.7 |
+| First megabyte | 1 | 1.3, 1.6, 1.4 | 1.5, 1.5, 1.3 |
+| Seek, p95 | 20 | 2.86, 3.69, 2.37 | 2.08, 2.13, 2.29 |
+| Insert, p50 | 45 | 2.3, 1.7, 2.3 | 1.7, 1.7, 1.7 |
+| Insert, maximum | 45 | 52.0, 32.2, 15.4 | 2.7, 3.0, 2.7 |
+| CPU per fetch, ms | 16,679 | 40.7, 40.0, 37.6 | 29.4, 28.8, 27.7 |
+| Peak resident MiB, largest process | 100 | 305, 302, 304 | 150, 153, 151 |
+| Time that the VM's cores waited for its host, whole run | | 108, 107, 101 | 108, 133, 26 |
+
+- The slow inserts after a restart are gone. The early compilation of the cryptography and the changes to insert
+  coordination were not measured apart, so the cause is not established.
+- The steady document p99 is 4.26 s, against 4.07 s in setup A, and CPU per fetch is 19 ms against 18. The machines
+  differ, and A ran for 18 minutes against 5.6, so this shows neither a gain nor a loss. The simulator predicts 3.2 to 3.5 s.
+- Documents in the crash minute took up to 13.3 s, against 5.5 s in setup A, which had no video and 59 samples. The cause was
+  not examined, and a regression is not excluded. A rehearsal at 1c59ea7 with 1.2 documents a second had a maximum of 9.2 s
+  in 73, and its videos took 55 s after the restart and 64 s through the crash.
+- In 2 of 4 restarts of 32 processes on 8 saturated cores, the cluster needed about 160 s instead of 68 to become ready.
+  In the one that we examined, a node had failed its first reachability test. That build preceded c35a2ef.
+
 ## Setups A to C
 
 These figures come from about 100 nodes, not 40,000, on `reference` and without churn. Path caches are off, so every read
