@@ -81,4 +81,5 @@ Handing the copies to a fast neighbor should help; I did not build it.
 
 A node that joined during that upload stayed `catching_up` for over 330 s, and was ready once the upload had ended. I guessed that inserts
 starve key lists, which have the lowest priority, and raised it. A 60-node comparison did not reproduce the fault (ready after 11
-to 18 s without the change, 9 to 19 s with it), so I reverted the change. The cause is unconfirmed.
+to 18 s without the change, 9 to 19 s with it), so I reverted the change. A simulation later reproduced the starvation: see
+[repair](repair.md#a-node-that-could-not-sync).

@@ -32,21 +32,143 @@ limited view: see [replica placement](replica-placement.md).
 
 The uploader holds each answer for its transfer time at the allowed share. Pacing at the puller alone cannot bound a holder
 that many nodes pull from. The price is time: the lowest replica count was still 6 a quarter of an hour after the failure.
-Pullers order their queues by copy count, but holders serve all non-critical pulls in order of arrival.
 
 The first version estimated a key's copies from the visible holders alone. It marked healthy keys as critical, and used 65%
 of some uplinks in a steady network. Counting one copy for each color that is out of view removed that.
+
+## The keys with the fewest copies
+
+At 40,000 nodes the lowest count stayed near 4 for over ten minutes after the loss of a fifth, and reached 4 under plain
+`permanent` churn. The grace period was not the cause, since such keys skip it. There were three:
+
+- Holders served pulls in order of arrival.
+- All recipients of a key gave it the same urgency, so its twelfth copy competed with the sixth of the next key.
+- A node at the edge of a replica set misjudges the count.
+
+We compared rules on 100 nodes with 2,500 keys of 1 MB, after a crash of 30, in steps of 10 s. The table has the seconds
+until every key had 7 and 8 copies, for seeds 9 to 12.
+
+| Rule | 7 copies | 8 copies |
+|---|---|---|
+| Order of arrival (1de4bcd) | 40, 220, 310, 60 | 370, 310, 390, 200 |
+| Holders serve the lowest copy count first | 40, 170, 230, 70 | 250, 310, 340, 190 |
+| The count plus the recipients that precede the puller | 90, 230, 140, 110 | 160, 310, 220, 170 |
+| The count plus half of them | 40, 120, 150, 100 | 150, 300, 220, 160 |
+| **The same, with hidden copies in proportion to the visible ones** (85735cf) | 40, 130, 160, 90 | 160, 250, 220, 170 |
+
+The last row also has two smaller changes: a pull is critical up to priority 4, where it was up to 3 copies, and a node
+with urgent pulls reconciles 8 s after any departure. We did not measure those by themselves. Assuming that every hidden
+node has its copy gave keys with 4 copies a priority of 5 to 7, and the last of them waited over 7 minutes. A limit of one
+consecutive turn for each sender, against false priorities, cost up to 60 s more than a limit of four. It is three.
+
+`zircon simulate fifth-at-once --churn permanent --nodes 2000 --warm-up 10m --duration 20m --load 3 --seed 1`, one run
+each, with a histogram added to the census. The fifth crashes in minute 5, and further departures bring a group of keys
+to 4 copies in minute 13. Of about 21,000 keys:
+
+| Keys with 4, 5, 6 and 7 copies | 1de4bcd | 85735cf |
+|---|---|---|
+| Minute 5 | 0, 118, 484, 1,140 | 0, 146, 446, 1,163 |
+| Minute 13 | 24, 62, 444, 854 | 18, 44, 357, 784 |
+| Minute 16 | 22, 54, 375, 765 | 4, 39, 277, 651 |
+| Minute 20 | 17, 46, 329, 743 | 0, 24, 221, 543 |
+
+`zircon simulate steady --churn permanent --nodes 1000 --duration 2h --load 2 --seed 1`, summed over 121 counts of about
+11,000 keys:
+
+| Keys with | 6 copies | 7 | 8 | 9 | 10 | kB/s per node |
+|---|---|---|---|---|---|---|
+| 1de4bcd | 42 | 85 | 688 | 11,397 | 61,540 | 190 |
+| 00a2da8 | 0 | 1 | 331 | 10,691 | 73,254 | 186 |
+
+The proportional estimate has a cost. A node that sees few members of a replica set can give a healthy key priority 4. In
+this run 203 pull requests were critical although no key had fewer than 7 copies, against none before, and a holder's
+share reached 67%. The simulator's routine share trusts the flag, so it does not show these.
+
+No order can raise the count at the moment of the crash. What remains after it is bandwidth: keys share their holders in
+groups, and 5 holders at a fifth of 20 Mbit/s need 7 minutes to copy 1 GB once.
+
+## Concurrent evictions
+
+An eviction needs 12 other copies, but the routed count included surplus ones. A copy also became committed again when
+its node's radius widened during the deletion. `EvictionTest` reached 11 copies in both ways. The count now has a flag for
+committed copies, and a key stays surplus from the start of its count. Making every count omit surplus copies would have
+been simpler, but `zircon check` would then report readable files as lost in a full network.
 
 ## A wrong guess about the simulator
 
 The first `returning` run gave 130 kB/s. The protocol was not the cause. The disks started with exactly 12 live copies, and
 the surplus that makes returning churn cheap takes a day to build: 92 kB/s in hours 0-4, 48 in hours 4-24, then 36.
 
-`DiskHistory` now gives the disks two days of modelled history. Its first version drew each node's past independently of
+`DiskHistory` then gave the disks two days of modelled history. Its first version drew each node's past independently of
 its remaining session, and gave 61 kB/s. The surplus surrounds the nodes that come and go, and those leave next. With the
 two drawn together, four seeds of 400 nodes for 2 h gave 37, 40, 46 and 76 kB/s, parity included. The last had six full
-nodes, and pulls by nodes far from the key, so a node's range now ends at three quarters of its view. The history errs toward
-fewer copies, so short runs overstate the traffic somewhat.
+nodes, and pulls by nodes far from the key, so a node's range now ends at three quarters of its view.
+
+Two days were too few. At 40,000 nodes the first four hours cost 51 kB/s, and at 10,000 the later ones 38. A model with the
+production placement rule, 800 nodes and unbounded disks gave these payload rates in the 8 h after each history:
+
+| History | Step | kB/s | Mean live copies |
+|---|---|---|---|
+| 2 days | 45 min | 30.1 | 16.2 |
+| 2 days | 15 min | 27.9 | 16.6 |
+| 4 days | 45 min | 26.5 | 17.1 |
+| **6 days** | 45 min | 24.4 | 17.6 |
+| 6 days | Every arrival and departure | 20.4 | 18.3 |
+
+The history now has six days, the mean life of a disk. **This changes the instrument, not the product.** The model suggests
+that it still overstates the traffic, but runs of the protocol do not confirm that. An independent check with 400 nodes,
+seeds 1 to 3, found the live count stationary, and the rate higher in hours 4-10 than in hours 0-4 each time: 26 to 27,
+31 to 37 and 37 to 45 kB/s. So quote the hours after the fourth. `zircon simulate steady --load 0.1`, in kB/s per node:
+
+| Nodes | Seed | Duration | Hours 0-4 | Later | Commit |
+|---|---|---|---|---|---|
+| 500 | 1 | 20 h | 38.5 | 34.7 | 2622141 with this history |
+| 1,000 | 2 | 16 h | 37.3 | 35.0 | 00a2da8 |
+| 1,000 | 3 | 16 h | 39.4 | 32.1 | 00a2da8 |
+
+Two-hour means range from 22 to 51 kB/s at these sizes, so this does not show that the goal of 35 is met.
+
+## The needless copies are the margin
+
+Under `returning` churn 48% of the pulls arrive when the neighborhood has 12 copies (1,000 nodes, 2 h, 1de4bcd). Nearly
+all are a color's third copy, by a node that cannot see all holders. But such a copy saves a later pull. In the model,
+with 400 nodes and every event, hours 48-96:
+
+| Rule | Payload kB/s | Relative risk of a loss when a fifth fails |
+|---|---|---|
+| **Production** | 28.3 | 1 |
+| Global knowledge | 25.2 | 2.6 |
+| Defer to any closer member without a copy | 29.1 | 0.8 |
+| The same, but only the closest one pulls if hidden nodes could complete the 12 | 28.2 | 1.0 |
+| None pulls if hidden nodes could complete the 12 | 24.9 | 3.1, and 0.3% of keys stay below 12 |
+
+Even global knowledge saves only 11%, and every saving thins the margin, so the rule is unchanged. Not tried: repair
+needs no parity packets, which are 8% of its bytes.
+
+## A node that could not sync
+
+A real node on `mixed` once stayed `catching_up` for 330 s during an upload. Key lists had the lowest traffic class, which
+inserts starve on a slow uplink. With two such neighbors every reconciliation is inconclusive, and the retries backed off
+to 5 min. `SyncTest` reproduces this with 8 slow nodes among 24, and passes with the lists in the fetch class. An unsynced
+node also retries within about 30 s. The real case was not repeated.
+
+## A full store
+
+Each `Compare` scanned most of the index, and concurrent scans interleave, so they all finish last. 32 summaries of 50 GB
+took 15.6 to 15.9 s against a timeout of 10 s. `SummaryCache` keeps the summaries of blocks of 512 keys. That took the 32
+to 1.7 to 1.9 s, and a later summary from 420-475 to 20-26 ms. The other figures are in [storage](../docs/storage.md#a-full-store).
+
+Open:
+
+- Three of 19 restarts at 50 GB needed 10 to 24 s until the API answered, and three at 5 GB 11 to 25 s, all on an
+  oversubscribed machine. The others needed 2.4 to 4.9 s. The cause was not examined.
+- With an upload limit of 50 MB/s, the first fetch from a restarted node's store came after 10 to 32 s at 50 GB (8 runs) and
+  7 to 9 s at 5 GB (7 runs), although both were on the ring after 3 to 6 s. The node was then exchanging key lists with a
+  whole core. The largest process peaked at 160 to 162 MiB, and at 174 MiB when the machine was overloaded.
+- When 16 nodes with full stores that each lacked 0.05% of the keys restarted together, they pulled keys that had 15
+  copies. The likely cause is a plan from an incomplete view, which outlives the grace period when a pass takes a minute.
+  Sparse slots cannot be pulled, so that setup never settled. A single restart pulled nothing.
+- A part that differs by one key is listed in full, so the bytes of a pass grow with the store.
 
 ## Key lists
 

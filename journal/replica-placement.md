@@ -48,7 +48,8 @@ The first implementation kept 3 in each color, which needs no agreement between 
 We had expected the ring view to cost nothing. But a node at the edge of a replica set often cannot see all its members
 in other colors, counts too few copies, and pulls a needless one: about 40% of the pulls in the simulator arrive when 12
 copies exist. A node leaves a copy to another only in a color whose replica set it sees in full. Otherwise two nodes could
-each wait for the other, and a key would stay at 11.
+each wait for the other, and a key would stay at 11. Rules with fewer such pulls also have less margin: see
+[repair](repair.md#the-needless-copies-are-the-margin).
 
 ## Not solved
 

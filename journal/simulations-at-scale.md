@@ -26,6 +26,7 @@ joiner knows 4 of 100 seeds, so about that many lose all four. That fits, but wa
 
 The mean is 51 to 52 kB/s in the first four hours. The 24-hour run at 10,000 nodes gave 50, 38, 37 and 38 kB/s in its four
 quarters, so most of the gap to the goal of 35 comes from the simulator's starting disks. The rest is real.
+The disks now have a longer history: see [repair](repair.md#a-wrong-guess-about-the-simulator).
 
 At bb781a3 routine repair reached 25.8% of an uplink over 10 s, because the limit left out parity packets. It is 23.4% at
 7f6f18f.

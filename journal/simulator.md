@@ -54,7 +54,7 @@ use and repair bytes. Two things then go wrong:
   show 8 MB/s on a 2.5 MB/s uplink; it now counts when it has left.
 
 Starting disks with exactly the replica sets was wrong for `returning` churn: 121 kB/s of repair in the first 20
-minutes, because no node had the displaced copies that it would have collected. `DiskHistory` replays two days first.
+minutes, because no node had the displaced copies that it would have collected. `DiskHistory` replays six days first.
 
 ## The link model
 
