@@ -120,7 +120,7 @@ Real cold-chunk latencies were 30 to 50% above the simulated ones, so the aim of
   were still refilling their routing links after each collapse, with 158 to 170 links against 179.
 
 The simulator was not corrected. A constant delay fitted to these machines would describe the testbed and not a
-volunteer's computer, and the hop count needs a run whose links have settled.
+volunteer's computer, and the hop count needs a run whose links have settled. [It was corrected later](simulator.md#matching-real-runs).
 
 ## Power loss
 
