@@ -104,7 +104,9 @@ made together. The 3,200-node runs prompted them, so they are no independent tes
 
 **Tests outside the calibration.** Later real runs at 1,002 and 6,400 nodes were within 5% in p50 and p99 and within 9% in
 hops ([the table](../docs/simulator.md#accuracy)). The earlier run at 1,002 nodes, which followed a saturated preload, is
-still missed: 490 / 738 ms against 563 / 955. So is the p99 after a fault, by 22 to 37%. Its cause is not established. Real
+still missed: 490 / 738 ms against 563 / 955. At 40,000 nodes the current build simulates to
+622 / 898 ms against the old real 721 / 1,209. The +22% / +32% of a collapse would close that gap, but the old build's
+collapse was not simulated at that size. The p99 after a fault is missed by 22 to 37%. Its cause is not established. Real
 hosts reach 80 to 98% CPU for 20 s there, and the model has no garbage collection, JIT compilation or dropped datagrams.
 
 The default model costs no time: 500 nodes for 15 minutes took 86, 82 and 92 s of CPU before and 75, 77 and 82 s after,
