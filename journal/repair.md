@@ -82,7 +82,9 @@ to 4 copies in minute 13. Of about 21,000 keys:
 
 The proportional estimate has a cost. A node that sees few members of a replica set can give a healthy key priority 4. In
 this run 203 pull requests were critical although no key had fewer than 7 copies, against none before, and a holder's
-share reached 67%. The simulator's routine share trusts the flag, so it does not show these.
+share reached 67%. The simulator's routine share trusts the flag, so it does not show these. The flag therefore
+now assumes that hidden nodes have the key. That left 7 such requests, for newly inserted keys, and 0, 28, 240 and 539 keys
+in minute 20 of the run above.
 
 No order can raise the count at the moment of the crash. What remains after it is bandwidth: keys share their holders in
 groups, and 5 holders at a fifth of 20 Mbit/s need 7 minutes to copy 1 GB once.

@@ -100,13 +100,23 @@ public final class Placement {
         return Long.bitCount(holders) + estimateHiddenCopyCount(holders) + precedingCount / 2;
     }
 
+    /** Whether at most a third of the k copies remain, even if all members of the replica set beyond the view have one. */
+    public boolean isCritical(long holders) {
+        return Long.bitCount(holders) + countHiddenMembers() <= view.getReplicaCount() / 3;
+    }
+
     /** Members of the replica set beyond the view are assumed to have the key as often as the visible ones. */
     private int estimateHiddenCopyCount(long holders) {
+        int hiddenCount = countHiddenMembers();
+        return Math.min(hiddenCount, hiddenCount * Long.bitCount(holders) / (view.getReplicaCount() - hiddenCount));
+    }
+
+    private int countHiddenMembers() {
         int hiddenCount = 0;
         for (int colorIndex = 0; colorIndex < Color.COUNT; colorIndex++) {
             hiddenCount += view.countHiddenMembers(colorIndex, location, replicaSet);
         }
-        return Math.min(hiddenCount, hiddenCount * Long.bitCount(holders) / (view.getReplicaCount() - hiddenCount));
+        return hiddenCount;
     }
 
     /** The order of the colors differs between keys, which spreads the most urgent pulls over the recipients. */

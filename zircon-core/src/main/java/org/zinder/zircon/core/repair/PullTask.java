@@ -11,14 +11,16 @@ final class PullTask {
 
     final ChunkKey key;
     final int priority;
+    final boolean critical;
     final boolean soleHolder;
     final long distance;
     /** The holders that have not failed yet, as nodes of the view of the reconciliation. */
     long sources;
 
-    PullTask(ChunkKey key, long holders, int priority, long distance) {
+    PullTask(ChunkKey key, long holders, int priority, boolean critical, long distance) {
         this.key = key;
         this.priority = priority;
+        this.critical = critical;
         this.soleHolder = Long.bitCount(holders) == 1;
         this.distance = distance;
         this.sources = holders;

@@ -210,8 +210,7 @@ final class Puller {
         }
 
         void sendRequest() {
-            boolean critical = task.priority <= taskView.getReplicaCount() / 3
-                    && context.views().isAuthoritative();
+            boolean critical = task.critical && context.views().isAuthoritative();
             Duration timeout = paced ? BASE_TIMEOUT.plusNanos(TIMEOUT_IN_UPLOADS * getUploadNanos()) : NAIVE_TIMEOUT;
             context.client()
                     .request(

@@ -44,6 +44,7 @@ final class RepairPlan {
                     key,
                     holders,
                     placement.getPullPriority(holders, recipients),
+                    placement.isCritical(holders),
                     Locations.getDistance(view.getSelf().getLocation(), location)));
             if (tasks.size() > MAX_TASK_COUNT) {
                 tasks.remove();
