@@ -33,13 +33,72 @@ The jitter was meant as a protection, and was the largest leak.
 - The first dial budget ignored answers from nodes that were no longer neighbors. `RingTest` then failed to merge the
   rings after a partition.
 
+## A guard's probes in a small network
+
+`audit cache` gave a guard 72.6% at 200 nodes and 57.5% at 1,000. Scoring each feature alone showed the cause: the largest
+excess of a cached answer over a bypassing one. The 214 chunks of a download queue at the same holders, a fifth of the cache
+entries record that wait, and the guard can reach 17 entries at 200 nodes against 3 at 8,000. On `mixed` the noise hides it.
+
+A hop now caches a fixed share of the keys, the network's size over 8,000. That alone gave 51.5% and 52.1%. Its cost, in
+`simulate flash-crowd --duration 14m --warm-up 1m --seed 1`, one run each, as the holders' share and the hot file's p99:
+
+| Nodes | All keys cached | A share of the keys | No cache |
+|---|---|---|---|
+| 200 | 84%, 3.5 s | 106%, 3.9 s | 106%, 4.0 s |
+| 1,000 | 54%, 3.8 s | 98%, 3.6 s | 106%, 3.5 s |
+| 4,000 | 28%, 4.0 s | 62%, 4.0 s | not run |
+
+A 7 MB file has about 2,700 copies of chunks, so a small network spreads a crowd without caches. No other threshold than
+8,000 was measured. These were rejected by reasoning, not built:
+
+- **Caching each answer with a probability, or from the second request.** A prober's repeated request would then be an
+  exact replay more often after an earlier fetch. The second also raises the holders' load at 40,000 nodes.
+- **Removing the bypass, or adding noise to it.** The audit would pass, but another color set gives the same baseline.
+
+## The owner guessed from the status on `mixed`
+
+The figure was 58.1% at 1,000 nodes. The first guess was that nodes which cannot be hole-punched fail to reach guards behind
+NAT. That explains only a small part: counting each node's clients showed 16 for the first fifth of the joiners without NAT,
+and 0.85 for the last fifth behind NAT. Redrawing a share of the guards as a network grows does not make them uniform, since
+the new draw includes the old nodes, and a node behind NAT reaches the ring later.
+
+All guards are now drawn again 30 to 90 s after the growth pauses. The counts became 9.1 and 5.7, and the figure 46.4%.
+`simulate` never redraws, because its disks carry a size peak: a `mixed` run was identical with and without the change.
+
+## Other changes to the cache and the guards
+
+| Problem | Change | Gain by itself |
+|---|---|---|
+| A request for a hot absent key waited at each hop for a not-found that it may not share, and then loaded again. | After a not-found, requests skip coalescing while loads of that key run. | 100 readers a second, 3,000 nodes: 239 of 18,025 retry-later became 0, and p50 fell from 2.55 to 1.63 s. |
+| After an overload, caches replayed its latencies for minutes. | An entry slower than 1 s expires after 10 s. | Unit test only |
+| Six guard slots shared one backoff, so one round of failures doubled it six times. | One backoff per slot | A restarted reader whose guards have left is ready in 18 s instead of 44 (20 seeds). |
+
+When the simulated round-trip estimate gained QUIC's bias of 7 ms, the guess from closing a tunnel fell from 100% to 50%.
+That was no protection: the observer discarded each reaction that was faster than the estimate. It now uses the minimal
+round trip, and `AuditTest` requires that guess to succeed.
+
+## A crowd on real nodes
+
+At 30ae880 on `reference`, one run a row. The 160 nodes ran in two processes under
+`bench run --duration 5m --hot-rate 0.4 --cold-rate 4`, which is the goal's crowd per node, with 120 downloads.
+The share is that of all answered fetches which a store served.
+
+| Nodes | Caches | Machine | Hot file p50 / p99 s | Chunk p50 / p99 s | Holders' share |
+|---|---|---|---|---|---|
+| 5,057, at 4.8 downloads/s for 100 s | 1 MiB | Many VMs | 2.20 / 2.97 | 0.54 / 0.91 | 77% |
+| 160 | Off | One idle VM | 1.99 / 2.83 | 0.41 / 0.68 | 100% |
+| 160 | Off | 32 shared cores, load average 44 to 68 | 2.24 / 4.82 | 0.44 / 1.18 | 100% |
+| 160 | 8 MiB | The same, load average 73 to 184 | 6.79 / 17.9 | 0.96 / 3.5% refused | 99.5% |
+
+The last run missed the goals on an oversubscribed machine. Its repetition on the idle VM did not start, because a node's
+TCP port was in use. At 16 downloads a second on 6,400 nodes the CPUs saturated and a tenth of the downloads were refused.
+No real run was large enough to show the holders' share of the goal.
+
 ## Left open
 
-- A guard's accuracy on a document is 65.8% at 200 nodes, 58.2% at 1,000, 52.9% at 2,000 and 51.6% at 4,000. The likely
-  cause is that a download's requests queue behind each other in a small network, and the cache replays that delay.
-  Caching only a random share of the chunks would dilute it, at the cost of more load on holders in a crowd. Untried.
-- On `mixed`, the status fields identify nodes that relay few stems, with 99.7% precision. Drawing guards uniformly
-  brought it to 59.6%: see [tunnels and colors](tunnels-and-colors.md).
+- The guess from the handshake's timing is 54% to 60% precise, against a limit of 60%. One further run at 200 nodes, with
+  `--trials 200`, gave 60.9% from 233 samples.
+- A prober that slows a holder on purpose could tell a replayed latency from a new one. It has no experiment.
 - Timing tells a guard that its neighbor reads. Delaying the rebuild of a closed tunnel would slow the recovery from a
   mass failure and gain nothing, because the time between a chunk and the next request shows the same.
 - Probing by eviction has no experiment. A hit and a miss take equally long, so an eviction should show nothing.

@@ -11,9 +11,9 @@ counter showed the message: a storage probe that `Storage.countReplicas` sent at
 1,174.8 s and had a deadline of 4.6 s. A count is no part of a fetch. It came around the healing of the partition, so it was
 probably the hand-back of a chunk that had just been read.
 
-The trace check attributes every probe of a key to any fetch of that key that the sender saw in the last 30 s, and a count
-polls all colors. The check was left as it is, so that run still fails. A replacement must tell the two kinds of probe
-apart without trusting the code under test, and needs an independent review.
+The trace check matched keys by instance, and a read-back shares its instance with the stored chunk. So it attributed the
+count, which polls all colors, to the fetch. Since 1207eff each sealed fetch has an instance of its own. `FetchTraceTest`
+reproduces the false alarm on the old check, and plants leaks that the new one must find. [A review](reviews.md) accepted it.
 
 ## Refusals long after a fault
 

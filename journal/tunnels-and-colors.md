@@ -34,7 +34,8 @@ tunnel, just when a mass failure has broken most tunnels. Six pre-dialed spares 
 one round trip, at the price of 12 more link ends per node.
 
 **Guards are drawn again while a network grows.** In a cluster that starts at once, the first nodes of each color became
-everybody's guards. Each guard is now redrawn with the share of new nodes when the size peak grows by half.
+everybody's guards. Each guard is now redrawn with the share of new nodes when the size peak grows by half. That
+still favored early nodes, so [all are redrawn](privacy-audit.md#the-owner-guessed-from-the-status-on-mixed) once growth pauses.
 
 **Six guards instead of four.** I first kept four, because an idle simulated network met the goals with them. At 40,000
 nodes under peak load the median video then took 48 s against a goal of 45: four uplinks leave no slack when two stems
