@@ -1,8 +1,22 @@
 # Simulations at 40,000 nodes
 
-The figures are in [the performance page](../docs/performance.md#simulator). Each run had one 8-core VM to itself. The
-four-hour runs needed 46 to 70 minutes, so they started at bb781a3, before the privacy audit, the review and the real
-40,000-node run changed the protocol. They have not been repeated since.
+The figures are in [the performance page](../docs/performance.md#simulator). Each run had one 8-core VM to itself.
+
+## The first runs
+
+The four-hour runs were at bb781a3, with four guards, and the 20-minute runs at 7f6f18f. They led to the findings below, and
+were then repeated at 30ae880, with the corrected link model and six days of disk history. The plots of repair, hops and
+load date from those first runs: the naive control's repeat was too slow and was stopped.
+
+| | First runs | 30ae880 |
+|---|---|---|
+| Document p99; chunk p99; video p50 | 2.59 s; 0.81 s; 30 s | 2.56 s; 0.82 s; 32 s |
+| Worst minute within 5 s, after a fifth crashes | 99.84% | 99.99% |
+| `mixed` chunk p99; in the crash minute | 2.6 s; 3.8 s | 3.3 s; 4.2 s |
+| Chunk p99 at 100,000 fetches/s; share within 5 s at 200,000 | 1.86 s; 97% | 1.66 s; 98.5% |
+
+Protocol and model changed together, so these runs do not say which caused a difference. Two 24-hour runs of 2,000 nodes
+at 30ae880 kept a mean of 2.19 to 2.22 hops and a maximum of 8 in every quarter.
 
 ## One fetch counted as linked
 
@@ -20,7 +34,8 @@ reproduces the false alarm on the old check, and plants leaks that the new one m
 After the loss of a fifth, up to one chunk fetch in 10,000 kept failing. My first guess was keys that full disks had pushed
 out of their coordinator's view. Four runs of 1,500 nodes with a 20 TB archive had no such failure. Printing each failure of
 `fifth-at-once --seed 5` showed 32 from just 7 readers, and the two keys examined had healthy replica sets. Each simulated
-joiner knows 4 of 100 seeds, so about that many lose all four. That fits, but was not confirmed.
+joiner knows 4 of 100 seeds, so about that many lose all four. A real invite lists all
+seeds, and simulated joiners now get them too.
 
 ## Repair under returning churn
 
@@ -34,7 +49,7 @@ At bb781a3 routine repair reached 25.8% of an uplink over 10 s, because the limi
 ## Slow joins on mixed links
 
 With uniform guards, about 2,300 of 40,000 nodes were not ready three minutes after the last join, against 49 before. A
-minute later 99.7% were. The cause was not examined.
+minute later 99.7% were. [The journal of slow links](nat-and-slow-links.md) has the follow-up.
 
 ## A 300 MB file on 100 processes
 
