@@ -51,7 +51,8 @@ it discarded the reachability result: the node lost its readiness and was tested
 NAT cannot show this. A node off the ring now reacts only to a new IP address, and a new test no longer withdraws readiness.
 
 When a link migrated, the peer kept the old contact and did not tell the node its new address until its own status next
-changed. The node still recovered in the test, through new links. The transport now reports the migration.
+changed. The node still recovered in the test, through new links. Reporting the migration was not enough: quiche
+does not retransmit what it sent to the old address, so streams stalled. Since 0c94cd6 the acceptor closes such a link.
 
 ## One address family for each network
 

@@ -66,3 +66,24 @@ The demo, the recipe for 16 nodes, the `curl` examples, the Java example, the pa
   repeatedly for 30 s, and the command timed out after 45 s. Only reader invites are accepted now.
 - `get --invite FILE --data-dir DIR` never opened `FILE` if a node ran on `DIR`, even a node of another network.
 - `get --json -o /dev/null` printed nothing and exited with 0.
+
+## A link closes after an address change (0c94cd6)
+
+Accepted. The new test passes, and with the product change reverted it times out waiting for the acceptor's close. It
+covers data in flight to the old address, which the old test did not, and a new dial after two of its three changes.
+The test itself dials; only `LinuxNatTest` checks that a node does so. It cannot tell whether the dialer received the
+close or timed out.
+
+## Two audit experiments
+
+Both were read and not run.
+
+| Change | Verdict |
+|---|---|
+| The stem observer subtracts the minimal round trip (a8a702d) | Stronger. It sees immediate reactions again, the limits are unchanged, and a new assertion fails if it misses them. |
+| The real linking experiment inserts through all nodes (dee24e3) | Not weakened. The fetches, the control and the limit of 0 are unchanged, and inserts were never scored. |
+
+## The answer deadline at start-up (5ed32df)
+
+Reading found no bug. A fetch that needs 2 to 4.7 s is cancelled in a node's first 15 s, so its retry starts over.
+`ChunkEndpointsTest` uses a new server, so it now reaches only the 2 s timeout, and no unit test covers the 4.7 s one.
