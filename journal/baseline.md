@@ -84,10 +84,34 @@ The commits ran alternately on an idle 32-core VM, each on its own copy of one p
 - The steady document p99 is 4.26 s, against 4.07 s in setup A, and CPU per fetch is 19 ms against 18. The machines
   differ, and A ran for 18 minutes against 5.6, so this shows neither a gain nor a loss. The simulator predicts 3.2 to 3.5 s.
 - Documents in the crash minute took up to 13.3 s, against 5.5 s in setup A, which had no video and 59 samples. The cause was
-  not examined, and a regression is not excluded. A rehearsal at 1c59ea7 with 1.2 documents a second had a maximum of 9.2 s
+  not examined; [without the video](#documents-after-a-crash-without-a-video) there is no regression. A rehearsal at 1c59ea7 with 1.2 documents a second had a maximum of 9.2 s
   in 73, and its videos took 55 s after the restart and 64 s through the crash.
 - In 2 of 4 restarts of 32 processes on 8 saturated cores, the cluster needed about 160 s instead of 68 to become ready.
   In the one that we examined, a node had failed its first reachability test. That build preceded c35a2ef.
+
+## Documents after a crash, without a video
+
+1de4bcd and 0c94cd6 ran alternately as 100 processes on an otherwise idle 32-core AMD EPYC VM. Each commit preloaded 6
+documents and 500 cold chunks on `loopback`, and each run resumed a copy of that cluster, as in [Method](#method).
+
+    bin/zircon cluster up --dir c --nodes 100 --profile reference --path-cache 0 --join-rate 10
+    bin/zircon bench run --dir c --zipf-rate 0 --insert-rate 0 --cold-rate 18 --document-rate 1 \
+      --idle 1s --warm-up 5s --duration 80s --kill-fifth-at 20s
+    bin/zircon cluster down --dir c
+
+The table covers the minute after the crash. Times are in seconds. No request was refused or failed.
+
+| Measure | 1de4bcd | 0c94cd6 |
+|---|---|---|
+| Documents | 61, 68, 62 | 57, 68, 62 |
+| Document, p50 | 3.16, 2.74, 2.82 | 2.71, 3.04, 2.69 |
+| Document, p95 | 5.58, 5.52, 5.03 | 5.08, 4.58, 4.05 |
+| Document, maximum | 7.70, 7.61, 6.18 | 6.03, 5.10, 4.68 |
+| Cold chunk, p99 of 1,059 to 1,115 | 1.32, 1.37, 1.29 | 1.47, 1.26, 1.30 |
+
+These runs show no regression, but have too few documents for a p99. They do not explain the 11.6 s of 30ae880 with a
+concurrent video, a load that 1de4bcd did not run. Including start-up, 0c94cd6 used 10% more CPU time (2,086 to 2,229 s
+against 1,886 to 1,976 s), and its second cluster needed 78 s to become ready, against 41 to 48 s for the other five.
 
 ## Setups A to C
 
