@@ -151,6 +151,31 @@ The checker's tests passed at this commit, so it still detects the three planted
 
     mvn -pl zircon-testbed -am test -Dtest=HistoryRunTest,HistoryCheckerTest -Dsurefire.failIfNoSpecifiedTests=false
 
+### Run 6: all scenarios at full length, after a fix
+
+Since commit 5ed32df, a node refuses a chunk fetch after 2 s during its first 15 s. The commands, the seed and the
+checker are those of run 5, on a new cluster at commit 0c94cd6.
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 119 | 1,371 of 1,371 | 642 | 128 of 128 |
+| A fifth killed | 77 | 1,323 of 1,323 | 1,091 | 121 of 121 |
+| Their restart with old disks, and after | 51 | 1,766 of 1,766 | 645 | 158 of 158 |
+| A fifth paused, and after | 29 | 2,272 of 2,272 | 1,212 | 209 of 209 |
+| A fifth cut off for 10 minutes, and after | 18 | 11,567 of 11,567 | 1,113 | 1,066 of 1,066 |
+| A fifth restarted with empty disks, and after | 18 | 1,749 of 1,749 | 2,145 | 161 of 161 |
+| All killed and restarted, and after | 112 | 1,386 of 1,386 | 673 | 127 of 127 |
+| A tenth replaced each minute, ten times, and after | 49 | 14,062 of 14,062 | 1,240 | 1,268 of 1,268 |
+| Read-back | | 3,419 of 3,419 chunks, 170 of 170 files | 662 | |
+
+**All nine checks held.** The slowest answer of a node that was not paused took 4.75 s. Every chunk had at least 12 copies
+at its acknowledgement and at the end. The cut-off side served 1,062 of 2,603 fetches and refused the rest. It refused 233
+chunk inserts, and acknowledged 7 pending ones only after the partition healed.
+
+The host was less loaded than in run 5: at most 112 while nodes restarted, against 150 to 305 at the late answers. Run 4
+passed at 77 without the fix, so this run does not measure the fix's gain by itself, and the 5 s limit is unverified at
+the load of run 5.
+
 ## The check of the manual
 
 The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
