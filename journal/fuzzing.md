@@ -103,3 +103,8 @@ The configuration and an invite were rewritten with other line ends, encodings, 
 |---|---|---|---|
 | `config.toml` | 25 | 20 | Refused with the line number: bare carriage returns, a Markdown fence, a no-break space, an empty value. An empty file gives the defaults. |
 | Invite | 23 | 22 | An empty file is refused. |
+
+## The changed parsers
+
+After the limits and the wire format changed, five targets ran again without a finding: `Message` (65 million executions),
+`TunnelMessage` (84 million), `Stream` (18 million), `Datagram` (47 million) and `Request` (0.7 million).

@@ -38,6 +38,16 @@ The before and after runs on real nodes are single runs, and the later build als
 on 80 nodes in one process, not on 100 processes. The video still receives 18 to 21% more bytes than its size, mostly not retries;
 I did not split that into headers, parity and QUIC retransmissions.
 
+### The first window was still hedged
+
+`SlowDownlinkTest` passed only by its seed: 12 seeds gave 11 to 39 retries against a limit of 22. The drain estimate falls as the
+windows shrink, while the first requests still wait in the 8 s queue that they joined. The hedge now also waits for twice the
+tunnel's latest latency, which gives 0 to 4 retries on 24 seeds. The time of the simulated download did not change (11.9 s).
+
+Real video readers now retry 27 to 65 of 9,188 requests without a fault, and request only 29 chunks more than the file has. The
+video is no faster than before: 303 to 313 s on a busier machine. Headers and parity datagrams alone need about 276 s, so little is
+left to gain above the transport.
+
 ### A void experiment
 
 To try settings quickly I restarted only the readers with a new build. Four settings gave the same 12 to 13 MB. Between the two
@@ -50,9 +60,58 @@ Behind `masquerade fully-random`, each peer sees another port. The majority vote
 it discarded the reachability result: the node lost its readiness and was tested again, within its first minute. The emulated
 NAT cannot show this. A node off the ring now reacts only to a new IP address, and a new test no longer withdraws readiness.
 
+<<<<<<< ours
 When a link migrated, the peer kept the old contact and did not tell the node its new address until its own status next
 changed. The node still recovered in the test, through new links. Reporting the migration was not enough: quiche
 does not retransmit what it sent to the old address, so streams stalled. Since 0c94cd6 the acceptor closes such a link.
+=======
+## A migrated link stayed open and delivered nothing
+
+On a busy machine `LinuxNatTest` failed in three of four runs: after its address changed, a node had all its ring links and
+never synced. I first suspected the overload throttle of ring dials. A log showed instead that the same four or five comparisons timed out in
+every reconciliation, on links that exchanged keepalives. At the other end of such a link, the old path had sent
+packets after the change and counted none as lost. quiche recovers losses per path, and no acknowledgement ever arrives for that one.
+
+A transport test reproduces it every time: a chunk sent to the old port had not arrived after 12 s, and the link was open. The old
+test of migration sent nothing to the old port.
+
+| Option | Result |
+|---|---|
+| Close only if the old path has unacknowledged data | Netty does not report the bytes in flight. |
+| Probe the link after a migration | A probe tests one of 33 streams. |
+| Close every migrated link | Chosen. It costs the node its tunnels, as a suspension does. |
+
+The test then passed four times of four, once at a load average of 130.
+
+## Nodes without a live seed
+
+Long after a simulated fifth had crashed, a few nodes kept failing. I crashed all seeds of a 600-node network and listed the
+nodes that were not ready. After five minutes there were nine; none had a link or a remembered peer, so none had ever connected. The
+simulator gave an arriving node 4 of its 100 seeds, where a real invite lists up to 64. It now does the same. The protocol needed no
+change: `RingTest` shows that readers and volunteers recover without seeds and guards.
+
+That test also showed that the size estimate is noisy near 100 ring nodes. After the loss of about a fifth, estimates were 67 to 105 and peaks
+91 to 134, and one node failed the size test for over five minutes. It abstains meanwhile. This is not fixed.
+
+## Slow joins
+
+The slow joins of `mixed` barely show at 3,000 nodes (13 not ready 30 s after the last join), and clearly at 12,000. Uniform guards were
+not the direct cause. There were two:
+
+- **Refused dial-backs.** A joining node spends its optional dial budget on routing links, and then refused to test others. Each
+  refusal restarted their test after a delay of up to a minute. Dial-backs now have a budget of their own, which served 8,932 of the
+  12,274 that the old one would have refused. A joiner retries within 8 s, and does not repeat a failed direct dial.
+- **A dial loop.** The limit of inbound links exempted nodes up to 32 to 64 positions away, but 4% of the outermost ring slots are beyond
+  32. A popular node closed such a link, and its neighbor dialed twice a second and never synced. The exemption is now 128.
+
+| Not ready, of 12,000, after the last join | Before | After both |
+|---|---|---|
+| 30 s | 1,160 | 102 |
+| 90 s | 176 | 7, none older than a minute |
+| 150 s | 47 | 10, none older than a minute |
+
+I did not time the two changes separately.
+>>>>>>> theirs
 
 ## One address family for each network
 
@@ -75,12 +134,34 @@ which would then take a ring position that some neighbors cannot reach.
 
 Restricting jUPnP with `getExclusiveServiceTypes` made it drop the gateway's answer, which names a device and no service.
 
-## Open: inserts on slow uplinks
+## Inserts on slow uplinks
 
-Publishing 300 MB to 100 `mixed` nodes took 507 s. A coordinator with 178 kB/s needs 2 s for the 11 copies of one chunk.
-Handing the copies to a fast neighbor should help; I did not build it.
+Publishing 300 MB to 100 `mixed` nodes took 507 s. A coordinator with 178 kB/s needs 2 s for the 11 copies of one chunk, and queued up to
+54 inserts. The simulator reproduced it: 4,000 chunks, 100 nodes, four seeds, publishers of 8 and 20 Mbit/s (minimum 131 and 52 s).
+
+| Change, cumulative | Mean time | Failed inserts |
+|---|---|---|
+| None | 268 s | 92 |
+| A replica with twice the uplink coordinates, if it sees the whole replica set | 165 s | 0 |
+| Rejected: three times the uplink | 176 s | 1 |
+| Rejected: also without seeing the whole set, which may leave a replica that later denies the key | 127 s | 0 |
+| A coordinator refuses behind 3 s of copies (8 s: 153 s; 5 s: 134 s) | 127 s | 0 |
+
+With the later link model and 3,000 chunks, the latency target of 1.5 s shrank the windows without any queue. A target of 2.5 s cut the mean
+from 131 to 106 s, and 3.5 s gained no more. None of this changed the time on `reference` at 100 nodes. On 100 real processes the upload now
+takes 245 s. In a 64-node run, a dozen relays and coordinators of 1.5 and 8 Mbit/s were then at over 80% of their uplinks.
 
 A node that joined during that upload stayed `catching_up` for over 330 s, and was ready once the upload had ended. I guessed that inserts
 starve key lists, which have the lowest priority, and raised it. A 60-node comparison did not reproduce the fault (ready after 11
+<<<<<<< ours
 to 18 s without the change, 9 to 19 s with it), so I reverted the change. A simulation later reproduced the starvation: see
 [repair](repair.md#a-node-that-could-not-sync).
+=======
+to 18 s without the change, 9 to 19 s with it), so I reverted the change. The simulator later reproduced that
+starvation, and key lists now have the class of a fetch: see [repair](repair.md).
+
+## A directory of small files
+
+A directory of 1,000 files was reported to take 8.7 s. I found no cause that is specific to directories. Five `mixed` nodes fetched 1,000 files of
+2 kB in 3.5 to 6.6 s (median 4.4 s), and one file of the same size in 3.9 to 10.7 s (median 4.4 s).
+>>>>>>> theirs

@@ -1,9 +1,9 @@
 # Soak
 
 Do memory, descriptors and threads stay flat under load and churn? Descriptors and threads did. Memory did not, until
-the heap was collected periodically. The build with that fix has had no soak of its own.
+the heap was collected periodically. [Run C](#run-c-a-full-hour) has that fix.
 
-Each run had 100 node processes on one 8-core VM, and read `/proc` of each process every minute.
+Runs A and B had 100 node processes on one 8-core VM, and read `/proc` of each process every minute.
 
     bin/zircon cluster up --dir /tmp/c --nodes 100 --profile reference --join-rate 1
     bin/zircon bench --dir /tmp/c --duration 60m --cold-rate 10 --zipf-rate 10 --document-rate 0.05 --insert-rate 0.5 \
@@ -41,3 +41,17 @@ From minute 17 of run B, half of the processes got `jcmd GC.run` every 5 minutes
 
 `HeapTrimmer` therefore also collects any growth once 5 minutes have passed. That costs one full pause in 5 minutes,
 whose length was not measured here. The flat stretch lasted 15 minutes, so it cannot exclude a slow native leak.
+
+## Run C: a full hour
+
+Commit 30ae880 ran the same load for 60 minutes on a 32-core VM that other clusters shared, at load averages of 11 to 382.
+There were 28 churn events. Of 74,016 requests 74,013 succeeded, no chunk fetch took over 1.6 s, and all 3,104 acknowledged
+items were read back. The figures are medians (maxima) of the 91 to 94 processes that each sample covered.
+
+| Minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| Resident MiB | 114 (127) | 116 (129) | 118 (130) | 121 (131) | 122 (130) | 123 (132) | 123 (132) |
+| Descriptors | 28 (29) | 28 (30) | 28 (29) | 28 (31) | 28 (29) | 28 (29) | 28 (29) |
+| Threads | 24 (27) | 24 (27) | 24 (27) | 24 (27) | 24 (26) | 24 (26) | 24 (26) |
+
+Memory rose by 8 MiB in the first 40 minutes and by under 1 MiB in the last 20. The early growth was not attributed.

@@ -100,5 +100,6 @@ total. Idle, all of them together used 13% of a core.
 
 - `QuicConnectionPathStats.peerAddress()` has the bytes of its port swapped.
 - With the default limit of 2 connection ids, a link stopped working when the dialer's port changed repeatedly.
+- Stream data sent to a dialer's old address is [not retransmitted](nat-and-slow-links.md#a-migrated-link-stayed-open-and-delivered-nothing).
 - After a new inbound stream, no stream of the connection is read until `read()` is called or the batch ends.
 - A change of the socket's writability visits every connection, from inside a write.
