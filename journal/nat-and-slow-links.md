@@ -60,11 +60,6 @@ Behind `masquerade fully-random`, each peer sees another port. The majority vote
 it discarded the reachability result: the node lost its readiness and was tested again, within its first minute. The emulated
 NAT cannot show this. A node off the ring now reacts only to a new IP address, and a new test no longer withdraws readiness.
 
-<<<<<<< ours
-When a link migrated, the peer kept the old contact and did not tell the node its new address until its own status next
-changed. The node still recovered in the test, through new links. Reporting the migration was not enough: quiche
-does not retransmit what it sent to the old address, so streams stalled. Since 0c94cd6 the acceptor closes such a link.
-=======
 ## A migrated link stayed open and delivered nothing
 
 On a busy machine `LinuxNatTest` failed in three of four runs: after its address changed, a node had all its ring links and
@@ -91,7 +86,8 @@ simulator gave an arriving node 4 of its 100 seeds, where a real invite lists up
 change: `RingTest` shows that readers and volunteers recover without seeds and guards.
 
 That test also showed that the size estimate is noisy near 100 ring nodes. After the loss of about a fifth, estimates were 67 to 105 and peaks
-91 to 134, and one node failed the size test for over five minutes. It abstains meanwhile. This is not fixed.
+91 to 134, and one node failed the size test for over five minutes. It abstains meanwhile. This is not fixed, and the new test was narrowed
+to the joining nodes because of it.
 
 ## Slow joins
 
@@ -111,7 +107,6 @@ not the direct cause. There were two:
 | 150 s | 47 | 10, none older than a minute |
 
 I did not time the two changes separately.
->>>>>>> theirs
 
 ## One address family for each network
 
@@ -153,15 +148,10 @@ takes 245 s. In a 64-node run, a dozen relays and coordinators of 1.5 and 8 Mbit
 
 A node that joined during that upload stayed `catching_up` for over 330 s, and was ready once the upload had ended. I guessed that inserts
 starve key lists, which have the lowest priority, and raised it. A 60-node comparison did not reproduce the fault (ready after 11
-<<<<<<< ours
-to 18 s without the change, 9 to 19 s with it), so I reverted the change. A simulation later reproduced the starvation: see
-[repair](repair.md#a-node-that-could-not-sync).
-=======
 to 18 s without the change, 9 to 19 s with it), so I reverted the change. The simulator later reproduced that
-starvation, and key lists now have the class of a fetch: see [repair](repair.md).
+starvation, and key lists now have the class of a fetch: see [repair](repair.md#a-node-that-could-not-sync).
 
 ## A directory of small files
 
 A directory of 1,000 files was reported to take 8.7 s. I found no cause that is specific to directories. Five `mixed` nodes fetched 1,000 files of
 2 kB in 3.5 to 6.6 s (median 4.4 s), and one file of the same size in 3.9 to 10.7 s (median 4.4 s).
->>>>>>> theirs

@@ -45,8 +45,9 @@ whose length was not measured here. The flat stretch lasted 15 minutes, so it ca
 ## Run C: a full hour
 
 Commit 30ae880 ran the same load for 60 minutes on a 32-core VM that other clusters shared, at load averages of 11 to 382.
-There were 28 churn events. Of 74,016 requests 74,013 succeeded, no chunk fetch took over 1.6 s, and all 3,104 acknowledged
-items were read back. The figures are medians (maxima) of the 91 to 94 processes that each sample covered.
+There were 14 crashes. All requests succeeded but three that lost their own node, no chunk fetch took over 1.6 s, and all 3,104 acknowledged
+items were read back. The figures are medians (maxima) of the 91 to 94 processes that each sample covered. Six more are left
+out, because probes with `jcmd` appeared to inflate them. With them, the peak was 141.5 MiB.
 
 | Minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
 |---|---|---|---|---|---|---|---|
