@@ -176,6 +176,12 @@ The host was less loaded than in run 5: at most 112 while nodes restarted, again
 passed at 77 without the fix, so this run does not measure the fix's gain by itself, and the 5 s limit is unverified at
 the load of run 5.
 
+### Run 7: five scenarios, after the last fix
+
+Run 4's command at 2d7e7b0, with the unchanged checker and seed 980894128, at load averages of 6 to 99. All nine checks
+held. All 10,034 fetches at healthy nodes finished within 5 s, and all 1,057 chunks and 52 files were read back. The
+10-minute partition and `replace-all` have not run at this commit.
+
 ## The check of the manual
 
 The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
