@@ -98,7 +98,7 @@ total. Idle, all of them together used 13% of a core.
 
 ## Netty 4.2.21 behavior that the code works around
 
-- `QuicConnectionPathStats.peerAddress()` has the bytes of its port swapped.
+- `QuicConnectionPathStats.peerAddress()` has the bytes of its port swapped. A link now keeps its first address.
 - With the default limit of 2 connection ids, a link stopped working when the dialer's port changed repeatedly.
 - Stream data sent to a dialer's old address is [not retransmitted](nat-and-slow-links.md#a-migrated-link-stayed-open-and-delivered-nothing).
 - After a new inbound stream, no stream of the connection is read until `read()` is called or the batch ends.

@@ -261,8 +261,6 @@ final class QuicLink implements Link {
             return;
         }
         roundTripNanos = path.rtt();
-        // Not path.peerAddress(), whose port Netty 4.2.21 reports with swapped bytes.
-        remoteAddress = (InetSocketAddress) Objects.requireNonNull(channel.remoteSocketAddress());
         isLocal |= roundTripNanos < MAX_LOCAL_ROUND_TRIP_NANOS;
     }
 
