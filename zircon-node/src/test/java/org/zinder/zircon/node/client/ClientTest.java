@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,8 +31,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.file.DirectoryIndex;
+import org.zinder.zircon.core.file.FileEncoder;
+import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.file.MalformedContentException;
+import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.file.Stripe;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -108,6 +115,22 @@ class ClientTest {
         List<FileHealth> files = new ArrayList<>();
         assertThat(client.check(new LinkTarget(link, ""), files::add).state()).isEqualTo(HealthState.INTACT);
         assertThat(files).extracting(FileHealth::path).containsExactly("a/50% + #1?.txt", "a/zero", "b.mp4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {DirectoryIndex.HEADER_BYTES, 100})
+    void directoryWhosePageTableExceedsItsContentIsMalformed(int sizeBytes) {
+        byte[] content =
+                ByteBuffer.allocate(sizeBytes).put((byte) 1).putInt(1000).array();
+        FileKey fileKey = FileKey.generate(new SecureRandom());
+        Chunk root = new FileEncoder(fileKey)
+                .finish(content, Metadata.ofDirectory("books"))
+                .root();
+        network.addChunk(root);
+
+        assertThatThrownBy(() -> downloader.download(new LinkTarget(new FileLink(root.getKey(), fileKey), ""), output))
+                .isInstanceOf(MalformedContentException.class);
+        assertThat(output).isEmptyDirectory();
     }
 
     @Test
