@@ -48,7 +48,7 @@ public final class ApiServer implements AutoCloseable {
                 "/metrics",
                 Access.READ,
                 exchange -> exchange.sendBytes(OK, METRICS_TYPE, metrics.get().getBytes(UTF_8)));
-        var chunks = new ChunkEndpoints(network);
+        var chunks = new ChunkEndpoints(network, System::nanoTime);
         router.addPrefixRoute(GET, "/v1/chunks/", Access.READ, chunks::getChunk);
         router.addRoute(PUT, "/v1/chunks", Access.FULL, chunks::putChunk);
         addPageRoutes(router, authenticator);

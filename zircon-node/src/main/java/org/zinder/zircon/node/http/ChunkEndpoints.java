@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -28,23 +29,26 @@ final class ChunkEndpoints {
     private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(60);
 
     private final ChunkNetwork network;
-    private final long createdAtNanos = System.nanoTime();
+    private final LongSupplier nanoClock;
+    private final long createdAtNanos;
 
     record KeyResponse(String key) {}
 
-    ChunkEndpoints(ChunkNetwork network) {
+    ChunkEndpoints(ChunkNetwork network, LongSupplier nanoClock) {
         this.network = network;
+        this.nanoClock = nanoClock;
+        this.createdAtNanos = nanoClock.getAsLong();
     }
 
     /** {@code GET /v1/chunks/{key}}. */
     void getChunk(Exchange exchange, String hexKey) throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
+        long startNanos = nanoClock.getAsLong();
         boolean starting = startNanos - createdAtNanos < STARTUP_DURATION.toNanos();
         Future<FetchResult> fetch = network.getSharedSession().fetch(parseKey(hexKey), Urgency.INTERACTIVE);
         // Encoded before the wait, because the first use of the JSON mapper takes longer than the timeout leaves.
         Problem retryLater = Problem.retryLater("the chunk could not be fetched; retry later");
         Duration timeout =
-                (starting ? STARTUP_FETCH_TIMEOUT : FETCH_TIMEOUT).minusNanos(System.nanoTime() - startNanos);
+                (starting ? STARTUP_FETCH_TIMEOUT : FETCH_TIMEOUT).minusNanos(nanoClock.getAsLong() - startNanos);
         switch (awaitResult(fetch, timeout, FetchResult.RETRY_LATER)) {
             case FetchResult.Found(Chunk chunk) ->
                 exchange.sendBytes(HttpResponseStatus.OK, "application/octet-stream", chunk.getBytes());

@@ -6,7 +6,16 @@ import static org.zinder.zircon.node.http.TestServer.createBytes;
 import static org.zinder.zircon.node.http.TestServer.parseJson;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -14,6 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.http.server.HttpListener;
 
 @Timeout(120)
 class ChunkEndpointsTest {
@@ -63,5 +74,40 @@ class ChunkEndpointsTest {
         server.network.setFetchHandler(_ -> fetch);
         assertProblem(server.get(ABSENT_CHUNK), 503);
         assertThat(fetch).isCancelled();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 2000", "14999, 0, 2000", "15000, 0, 4700", "15000, 300, 4400"})
+    void fetchTimeoutDependsOnTheUptimeAndIncludesTheSubmission(
+            long uptimeMillis, long submissionMillis, long expectedTimeoutMillis) throws Exception {
+        var clockMillis = new AtomicLong();
+        var endpoints = new ChunkEndpoints(server.network, () -> TimeUnit.MILLISECONDS.toNanos(clockMillis.get()));
+        var fetch = new ExpiringFetch();
+        server.network.setFetchHandler(_ -> {
+            clockMillis.addAndGet(submissionMillis);
+            return fetch;
+        });
+        clockMillis.set(uptimeMillis);
+
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (var listener = HttpListener.bind(address, exchange -> endpoints.getChunk(exchange, "ab".repeat(32)));
+                var client = HttpClient.newHttpClient()) {
+            var request = HttpRequest.newBuilder(URI.create("http://" + Addresses.format(listener.getAddress())));
+            assertProblem(client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()), 503);
+        }
+
+        assertThat(fetch.timeoutMillis).isEqualTo(expectedTimeoutMillis);
+        assertThat(fetch).isCancelled();
+    }
+
+    /** Records the timeout of a wait, and ends that wait at once. */
+    private static final class ExpiringFetch extends CompletableFuture<FetchResult> {
+        volatile long timeoutMillis;
+
+        @Override
+        public FetchResult get(long timeout, TimeUnit unit) throws TimeoutException {
+            timeoutMillis = unit.toMillis(timeout);
+            throw new TimeoutException();
+        }
     }
 }
