@@ -55,7 +55,9 @@ class ClusterCommandsTest {
 
             assertThat(runCommand("cluster down --dir DIR/c")).isZero();
             assertThat(exitCode).isEqualTo(1);
-            assertThat(errors.toString()).containsPattern("node 0 failed to start: .*" + port);
+            assertThat(errors.toString())
+                    .containsPattern("node 0 failed to start: port " + port + " .*ephemeral port range")
+                    .doesNotContain("--listen");
         }
     }
 

@@ -1,6 +1,7 @@
 package org.zinder.zircon.testbed.cluster;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -32,7 +33,14 @@ record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
         AtomicBoolean disconnected = new AtomicBoolean();
         NodeHooks hooks =
                 new NodeHooks(List.of(network.createHandler(address, disconnected::get)), UnaryOperator.identity());
-        return new HostedNode(ZirconNode.start(config, threads, hooks), disconnected);
+        try {
+            return new HostedNode(ZirconNode.start(config, threads, hooks), disconnected);
+        } catch (IOException exception) {
+            // The node's own message recommends --listen or --api, which a cluster does not have.
+            throw exception.getCause() instanceof BindException cause
+                    ? new IOException(describeBindFailure(address.getPort(), cause), cause)
+                    : exception;
+        }
     }
 
     /** Drops all further datagrams, so that peers see a crash and not the orderly {@link #close} that follows. */
@@ -42,6 +50,15 @@ record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
 
     void close() {
         node.close();
+    }
+
+    private static String describeBindFailure(int port, BindException cause) throws IOException {
+        PortRange ephemeralRange = PortRange.readEphemeralRange();
+        String description = "port " + port + " is unavailable (" + cause.getMessage() + ")";
+        return ephemeralRange.containsPort(port)
+                ? description + "; outgoing connections can occupy it, because it is in the ephemeral port range "
+                        + ephemeralRange.firstPort() + " to " + ephemeralRange.lastPort()
+                : description;
     }
 
     private static boolean isLoopbackLiteral(InetSocketAddress address) {

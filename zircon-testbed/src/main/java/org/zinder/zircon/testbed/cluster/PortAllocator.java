@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses loopback ports so that clusters on one machine do not collide. A node uses one number for its UDP socket and
- * its HTTP API. Ports are taken in blocks below the ephemeral range. A block is free only if all its ports are, so the
+ * its HTTP API. Ports are taken in blocks, those in the ephemeral range last. A block is free only if all its ports are, so the
  * port of a crashed node stays reserved while another node of its block runs. Until the nodes have bound their ports,
  * this allocator listens on the block's first port, which no node uses.
  */
@@ -25,6 +26,15 @@ final class PortAllocator implements Closeable {
     private static final int BLOCK_SIZE = 64;
 
     private final List<ServerSocket> reservations = new ArrayList<>();
+    private final PortRange ephemeralRange;
+
+    PortAllocator() throws IOException {
+        this(PortRange.readEphemeralRange());
+    }
+
+    PortAllocator(PortRange ephemeralRange) {
+        this.ephemeralRange = ephemeralRange;
+    }
 
     /** Returns {@code count} free ports, and prefers the blocks of {@code assignedPorts}. */
     List<Integer> allocatePorts(int count, Set<Integer> assignedPorts) throws IOException {
@@ -36,7 +46,7 @@ final class PortAllocator implements Closeable {
                     .filter(port -> !assignedPorts.contains(port) && isFree(port))
                     .forEach(ports::add);
         }
-        for (int block : listBlocksInRandomOrder()) {
+        for (int block : listCandidateBlocks()) {
             if (ports.size() < count && !ownBlocks.contains(block) && tryReserve(block)) {
                 ports.addAll(listNodePorts(block));
             }
@@ -69,11 +79,14 @@ final class PortAllocator implements Closeable {
         return false;
     }
 
-    private static List<Integer> listBlocksInRandomOrder() {
+    /** An outgoing connection, such as a readiness probe, can take an ephemeral port before its node has started. */
+    private List<Integer> listCandidateBlocks() {
         List<Integer> blocks = new ArrayList<>(IntStream.range(FIRST_PORT / BLOCK_SIZE, END_PORT / BLOCK_SIZE)
                 .boxed()
                 .toList());
         Collections.shuffle(blocks);
+        blocks.sort(
+                Comparator.comparing(block -> listNodePorts(block).stream().anyMatch(ephemeralRange::containsPort)));
         return blocks;
     }
 

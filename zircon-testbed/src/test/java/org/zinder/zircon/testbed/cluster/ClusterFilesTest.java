@@ -90,6 +90,16 @@ class ClusterFilesTest {
         }
     }
 
+    @Test
+    void allocatorUsesEphemeralPortsOnlyIfNoOthersAreFree() throws IOException {
+        try (PortAllocator allocator = new PortAllocator(new PortRange(16_384, 65_535))) {
+            assertThat(allocator.allocatePorts(1000, Set.of())).allMatch(port -> port < 16_384);
+        }
+        try (PortAllocator allocator = new PortAllocator(new PortRange(1024, 65_535))) {
+            assertThat(allocator.allocatePorts(100, Set.of())).hasSize(100);
+        }
+    }
+
     private Cluster createCluster(String stateJson) throws IOException {
         Files.writeString(directory.resolve("cluster.json"), stateJson);
         return new Cluster(directory, _ -> {});
