@@ -21,7 +21,8 @@ final class Browser implements AutoCloseable {
 
     private final ChromeDriver driver;
 
-    Browser(Path downloadDirectory) {
+    /** Downloads and temporary files go below {@code directory}, which the caller deletes. */
+    Browser(Path directory) {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(Programs.findProgram("chromium", "chromium-browser", "google-chrome")
                         .toFile())
@@ -35,13 +36,19 @@ final class Browser implements AutoCloseable {
                         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
                         "--autoplay-policy=no-user-gesture-required",
                         "--window-size=1200,900")
-                .setExperimentalOption("prefs", Map.of("download.default_directory", downloadDirectory.toString()));
+                .setExperimentalOption(
+                        "prefs",
+                        Map.of(
+                                "download.default_directory",
+                                directory.resolve("downloads").toString()));
         options.setPageLoadStrategy(PageLoadStrategy.EAGER);
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
         ChromeDriverService service = new ChromeDriverService.Builder()
                 .usingDriverExecutable(Programs.findProgram("chromedriver").toFile())
+                // The driver kills Chromium, which then cannot delete the directory of its singleton socket.
+                .withEnvironment(Map.of("TMPDIR", directory.toString()))
                 .build();
         driver = new ChromeDriver(service, options);
     }

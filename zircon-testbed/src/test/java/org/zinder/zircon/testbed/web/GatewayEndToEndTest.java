@@ -56,7 +56,7 @@ class GatewayEndToEndTest {
     @BeforeAll
     static void startCluster() throws Exception {
         videoFile = encodeVideo();
-        browser = new Browser(directory.resolve("downloads"));
+        browser = new Browser(directory);
         Cluster nodes = new Cluster(directory.resolve("cluster"), _ -> {});
         cluster = nodes.startAttached(ClusterSettings.createMinimal());
         publisher = new Gateway(nodes.readState().nodes().getFirst().toApiEndpoint());
