@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.zinder.zircon.node.client.LocalFiles;
 import org.zinder.zircon.testbed.bench.Demo;
 import org.zinder.zircon.testbed.cluster.Cluster;
-import org.zinder.zircon.testbed.cluster.ClusterDirectory;
 import org.zinder.zircon.testbed.cluster.ClusterSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,14 +53,14 @@ final class DemoCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(hook);
         try {
             runDemo(new Cluster(directory, spec.commandLine().getErr()::println), settings);
-            ClusterDirectory.deleteRecursively(directory);
+            LocalFiles.deleteRecursively(directory);
             spec.commandLine().getErr().println("stopped all nodes");
         } catch (IOException | InterruptedException | RuntimeException e) {
             if (!cancelled) {
                 spec.commandLine().getErr().println("the nodes' logs remain in " + directory);
                 throw e;
             }
-            ClusterDirectory.deleteRecursively(directory);
+            LocalFiles.deleteRecursively(directory);
             return ExitCode.FAILURE.getValue();
         } finally {
             cleanedUp.countDown();

@@ -16,8 +16,11 @@ public final class LocalFiles {
 
     private LocalFiles() {}
 
-    /** Deletes {@code root} and everything below it, without following symbolic links. */
+    /** Deletes {@code root}, if it exists, and everything below it, without following symbolic links. */
     public static void deleteRecursively(Path root) throws IOException {
+        if (Files.notExists(root)) {
+            return;
+        }
         try (Stream<Path> paths = Files.walk(root)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
                 Files.deleteIfExists(path);

@@ -3,8 +3,10 @@ package org.zinder.zircon.testbed.audit;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.zinder.zircon.testbed.simulation.HostModel;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
 import org.zinder.zircon.testbed.simulation.scenario.ChurnModel;
+import org.zinder.zircon.testbed.simulation.scenario.LoadMix;
 import org.zinder.zircon.testbed.simulation.scenario.Scenario;
 import org.zinder.zircon.testbed.simulation.scenario.Simulation;
 import org.zinder.zircon.testbed.simulation.scenario.SimulationOptions;
@@ -52,6 +54,8 @@ final class LinkingExperiment {
                             ChurnModel.PERMANENT,
                             FETCHES_PER_SECOND,
                             UnaryOperator.identity(),
+                            LoadMix.ARCHIVE,
+                            HostModel.DEDICATED,
                             1),
                     _ -> {})) {
                 simulation.getNetwork().setHostWrapper((_, host) -> HostTap.wrapHost(host, interceptor));

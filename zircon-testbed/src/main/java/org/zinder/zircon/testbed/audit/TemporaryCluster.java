@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.zinder.zircon.node.client.LocalFiles;
 import org.zinder.zircon.testbed.cluster.Cluster;
-import org.zinder.zircon.testbed.cluster.ClusterDirectory;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.ClusterSettings;
 import org.zinder.zircon.testbed.cluster.NodeClients;
@@ -29,6 +29,6 @@ final class TemporaryCluster implements Closeable {
     public void close() throws IOException {
         clients.close();
         processes.close();
-        ClusterDirectory.deleteRecursively(directory);
+        LocalFiles.deleteRecursively(directory);
     }
 }

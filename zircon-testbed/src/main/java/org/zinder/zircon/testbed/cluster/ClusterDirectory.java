@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Stream;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /** The layout of a cluster's directory, as described in {@code docs/testbed.md}. */
@@ -38,17 +37,6 @@ public record ClusterDirectory(Path path) {
             return action.run();
         } finally {
             threadLock.unlock();
-        }
-    }
-
-    /** Does nothing if {@code root} does not exist, and follows no symbolic link. */
-    public static void deleteRecursively(Path root) throws IOException {
-        if (Files.exists(root)) {
-            try (Stream<Path> tree = Files.walk(root)) {
-                for (Path file : tree.toList().reversed()) {
-                    Files.delete(file);
-                }
-            }
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.client.LocalFiles;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.LockedDataDirectory;
@@ -122,7 +123,7 @@ record NodeProvisioner(ClusterDirectory directory) {
     }
 
     static void deleteChunks(ClusterNode node) throws IOException {
-        ClusterDirectory.deleteRecursively(node.toDataDirectory().getChunkStorePath());
+        LocalFiles.deleteRecursively(node.toDataDirectory().getChunkStorePath());
     }
 
     private ClusterNode describeNode(int index, InetSocketAddress address, String apiToken) {

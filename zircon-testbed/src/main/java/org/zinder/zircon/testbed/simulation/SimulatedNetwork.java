@@ -49,7 +49,7 @@ import org.zinder.zircon.testbed.simulation.engine.Engine;
  * }
  */
 public final class SimulatedNetwork implements AutoCloseable {
-    public static final int DEFAULT_REPLICA_COUNT = 12;
+    public static final int REPLICA_COUNT = 12;
 
     /** The first ring nodes are the seeds. They have no NAT. */
     public static final int SEED_COUNT = 4;
@@ -76,7 +76,6 @@ public final class SimulatedNetwork implements AutoCloseable {
     private final Member readerMember;
     private List<InetSocketAddress> seeds = List.of();
     private int invitedCount;
-    private int replicaCount = DEFAULT_REPLICA_COUNT;
     private @Nullable MessageObserver observer;
     private BiFunction<SimulatedNode, Host, Host> hostWrapper = (_, host) -> host;
     private ToLongFunction<ChunkKey> chunkCostFunction = _ -> Chunk.SIZE_BYTES;
@@ -130,12 +129,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     }
 
     public int getReplicaCount() {
-        return replicaCount;
-    }
-
-    /** Sets k for every later start. */
-    public void setReplicaCount(int replicaCount) {
-        this.replicaCount = replicaCount;
+        return REPLICA_COUNT;
     }
 
     /** Changes the settings of every later start, such as the repair policy or the size of the path cache. */
@@ -338,7 +332,7 @@ public final class SimulatedNetwork implements AutoCloseable {
 
     NodeSettings createSettings(SimulatedNode node, @Nullable List<InetSocketAddress> ownSeeds) {
         return settingsOperator.apply(
-                new NodeSettings(node.getMember(), Objects.requireNonNullElse(ownSeeds, seeds), replicaCount));
+                new NodeSettings(node.getMember(), Objects.requireNonNullElse(ownSeeds, seeds), REPLICA_COUNT));
     }
 
     Host wrapHost(SimulatedNode node, Host host) {

@@ -22,7 +22,6 @@ import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
-import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.Query.TunnelPosition;
 import org.zinder.zircon.core.model.Role;
@@ -149,20 +148,7 @@ class FairAdmissionTest {
             this.host = host;
             this.interval = interval;
             this.queries = queries;
-            host.transport().dial(victim.getAddress(), link -> {
-                link.setListener(this);
-                link.send(
-                        new PeerStatus(
-                                1,
-                                PeerStatus.Interest.PRIVATE,
-                                PeerStatus.Reachability.NONE,
-                                victim.getAddress(),
-                                1,
-                                0,
-                                0),
-                        TrafficClass.CONTROL);
-                sendRequest(link);
-            });
+            Networks.openPrivateLink(host, victim, this, this::sendRequest);
         }
 
         private void sendRequest(Link link) {

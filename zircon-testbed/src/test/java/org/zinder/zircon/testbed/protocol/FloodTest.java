@@ -12,7 +12,6 @@ import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
-import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
@@ -99,20 +98,7 @@ class FloodTest {
         Flooder(Host host, SimulatedNode victim, Query query) {
             this.host = host;
             this.query = query;
-            host.transport().dial(victim.getAddress(), link -> {
-                link.setListener(this);
-                link.send(
-                        new PeerStatus(
-                                1,
-                                PeerStatus.Interest.PRIVATE,
-                                PeerStatus.Reachability.NONE,
-                                victim.getAddress(),
-                                1,
-                                0,
-                                0),
-                        TrafficClass.CONTROL);
-                sendRequests(link);
-            });
+            Networks.openPrivateLink(host, victim, this, this::sendRequests);
         }
 
         private void sendRequests(Link link) {

@@ -3,9 +3,14 @@ package org.zinder.zircon.testbed.protocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
@@ -55,6 +60,17 @@ final class Networks {
         }
         session.close();
         return saved;
+    }
+
+    /** Dials {@code target} from a host that runs no protocol, and sends the status that must precede any request. */
+    static void openPrivateLink(Host host, SimulatedNode target, Link.Listener listener, Consumer<Link> onOpen) {
+        PeerStatus status = new PeerStatus(
+                1, PeerStatus.Interest.PRIVATE, PeerStatus.Reachability.NONE, target.getAddress(), 1, 0, 0);
+        host.transport().dial(target.getAddress(), link -> {
+            link.setListener(listener);
+            link.send(status, TrafficClass.CONTROL);
+            onOpen.accept(link);
+        });
     }
 
     /** Starts a bulk fetch of all keys. The returned list fills as the network runs. */

@@ -23,7 +23,7 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /** A simulated network and the chunks that it must keep. */
 final class Archive implements AutoCloseable {
-    static final int REPLICA_COUNT = SimulatedNetwork.DEFAULT_REPLICA_COUNT;
+    static final int REPLICA_COUNT = SimulatedNetwork.REPLICA_COUNT;
 
     final SimulatedNetwork network;
     final List<ChunkKey> keys = new ArrayList<>();

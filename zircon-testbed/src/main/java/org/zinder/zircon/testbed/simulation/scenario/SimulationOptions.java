@@ -54,33 +54,6 @@ public record SimulationOptions(
         }
     }
 
-    /** Options for volunteers' own computers with the full archive. */
-    public SimulationOptions(
-            Scenario scenario,
-            int nodeCount,
-            Duration duration,
-            Duration warmUp,
-            long seed,
-            NetworkProfile profile,
-            ChurnModel churn,
-            double fetchesPerSecond,
-            UnaryOperator<NodeSettings> settingsOperator,
-            int threadCount) {
-        this(
-                scenario,
-                nodeCount,
-                duration,
-                warmUp,
-                seed,
-                profile,
-                churn,
-                fetchesPerSecond,
-                settingsOperator,
-                LoadMix.ARCHIVE,
-                HostModel.DEDICATED,
-                threadCount);
-    }
-
     /** The peak load, scaled to {@code nodeCount}. */
     public static double getDefaultFetchesPerSecond(int nodeCount) {
         return Math.max(MIN_DEFAULT_FETCHES_PER_SECOND, PEAK_FETCHES_PER_SECOND * nodeCount / TARGET_NODE_COUNT);

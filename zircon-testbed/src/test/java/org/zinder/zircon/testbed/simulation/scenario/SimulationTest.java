@@ -108,6 +108,8 @@ class SimulationTest {
                         ChurnModel.RETURNING,
                         40,
                         UnaryOperator.identity(),
+                        LoadMix.ARCHIVE,
+                        HostModel.DEDICATED,
                         threadCount),
                 _ -> {});
     }
@@ -143,6 +145,8 @@ class SimulationTest {
                         ChurnModel.NONE,
                         fetchesPerSecond,
                         UnaryOperator.identity(),
+                        LoadMix.ARCHIVE,
+                        HostModel.DEDICATED,
                         1),
                 preparation);
     }
