@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -89,6 +90,10 @@ public final class LocalSource {
                 if (!EntryPaths.isValid(relativePath + "/")) {
                     throw new IllegalArgumentException(child + ": " + EntryPaths.RULES);
                 }
+                if (!hasDecodableName(child)) {
+                    throw new IllegalArgumentException(
+                            child + ": the name is not valid in the locale's encoding; both must be UTF-8");
+                }
                 BasicFileAttributes attributes =
                         Files.readAttributes(child, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
                 if (attributes.isDirectory()) {
@@ -102,6 +107,16 @@ public final class LocalSource {
         }
         if (entries.size() == previousCount && !prefix.isEmpty()) {
             entries.add(new Entry(directory, prefix, 0, FileTime.fromMillis(0)));
+        }
+    }
+
+    /** Java decodes each invalid byte of a name as U+FFFD, and a published name cannot be corrected. */
+    private static boolean hasDecodableName(Path path) {
+        String name = String.valueOf(path.getFileName());
+        try {
+            return !name.contains("\uFFFD") || path.resolveSibling(name).equals(path);
+        } catch (InvalidPathException unencodable) {
+            return false;
         }
     }
 

@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -211,6 +213,21 @@ class ClientTest {
         Files.writeString(file, "longer");
         assertThatThrownBy(() -> new Uploader(client, state, ProgressListener.NONE).upload(source))
                 .hasMessageContaining("changed");
+        assertThat(network.getInsertedKeys()).isEmpty();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void fileNameThatIsNotUtf8IsRefusedInsteadOfAltered() throws Exception {
+        // Java cannot create a name with the Latin-1 byte 0xe9.
+        Process touch = new ProcessBuilder("sh", "-c", "touch \"$(printf 'caf\\351.txt')\"")
+                .directory(input.toFile())
+                .start();
+        assertThat(touch.waitFor()).isZero();
+
+        assertThatThrownBy(() -> uploadPath(input))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContainingAll("caf", "UTF-8");
         assertThat(network.getInsertedKeys()).isEmpty();
     }
 
