@@ -53,3 +53,13 @@ Four processes of 250 nodes on the `reference` profile, which got 7 to 10 cores 
    and 18,000 dials. All nodes were ready again after the load ended, and no answer was wrong.
 
 The join rate must therefore leave the hosts idle time: about 0.25 joins a second for each core.
+
+## A node's API port was in use
+
+Two of three starts of 160 local nodes on one virtual machine failed, on the TCP ports 26196 and 28172. The allocator had
+found both free, and took everything below 32768 to be outside the ephemeral port range. That machine was documented for
+servers below port 16384 only, so the likely cause is an outgoing connection, such as a readiness probe, that took the port before its node
+started. The machine's range was not read, and the collision was not reproduced.
+
+The allocator now reads the range and uses it last. In a network namespace with the range 16384 to 60999, a cluster of 20
+nodes got the ports 12161 to 12180. A bind failure now says whether the port is in that range.
