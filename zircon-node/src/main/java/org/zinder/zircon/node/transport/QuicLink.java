@@ -48,6 +48,7 @@ final class QuicLink implements Link {
     private final Liveness liveness = new Liveness(System.nanoTime());
     private final TokenBucket messageBudget =
             new TokenBucket(System::nanoTime, MAX_MESSAGES_PER_SECOND, MAX_MESSAGES_PER_SECOND);
+    private final ParityPolicy parityPolicy = new ParityPolicy(System::nanoTime);
     private final ParityGroup sentGroup = new ParityGroup();
     private final ParityGroup receivedGroup = new ParityGroup();
     private final Map<Priority, SendQueue> sendQueues = new EnumMap<>(Priority.class);
@@ -340,6 +341,10 @@ final class QuicLink implements Link {
 
     Liveness getLiveness() {
         return liveness;
+    }
+
+    ParityPolicy getParityPolicy() {
+        return parityPolicy;
     }
 
     ParityGroup getSentGroup() {

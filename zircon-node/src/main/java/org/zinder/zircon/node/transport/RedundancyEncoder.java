@@ -14,14 +14,6 @@ import java.util.List;
  * copy of a small datagram that carries a message or a handshake step. See journal/transport.md for the gains.
  */
 final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
-    /** Half a chunk. Used while the uplink has room, which includes the last chunks of a file. */
-    private static final int SHORT_GROUP_SIZE = 13;
-
-    /** A whole chunk. Used under a backlog, when each parity datagram delays data. */
-    private static final int LONG_GROUP_SIZE = 30;
-
-    private static final int MAX_SHORT_GROUP_BACKLOG_BYTES = 80_000;
-
     private final LinkTable links;
     private final DatagramPacer pacer;
     private final CodecPair codecs;
@@ -57,7 +49,7 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
             pacer.write(packet.retainedDuplicate());
         }
         pacer.write(packet, promise, false);
-        int groupSize = link.getNodeBacklogBytes() > MAX_SHORT_GROUP_BACKLOG_BYTES ? LONG_GROUP_SIZE : SHORT_GROUP_SIZE;
+        int groupSize = ParityPolicy.getGroupSize(link.getNodeBacklogBytes());
         // A parity datagram inside a packet train would distort its spacing.
         if (link.getSentGroup().getMemberCount() >= groupSize && !pacer.isBursting()) {
             writeParity(link);
@@ -94,10 +86,14 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
         pacer.flush();
     }
 
+    /** Without budget the group continues, so that both ends still agree on its members. */
     private void writeParity(QuicLink link) {
+        if (!link.getParityPolicy().hasBudget()) {
+            return;
+        }
         long destinationId = ConnectionIds.getPeerId(link.getId());
         ByteBuf parity = link.getSentGroup().createParity(ByteBufAllocator.DEFAULT, destinationId);
-
+        link.getParityPolicy().recordParity(parity.readableBytes());
         pacer.write(new DatagramPacket(parity, link.getRemoteAddress()));
     }
 }

@@ -3,6 +3,7 @@ package org.zinder.zircon.testbed.simulation;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.node.transport.ParityPolicy;
 
 /** A message from the call of {@link Link#send} to the receiver's listener. */
 final class Delivery extends ProcessEvent {
@@ -10,6 +11,8 @@ final class Delivery extends ProcessEvent {
     final Message message;
     final TrafficClass trafficClass;
     final int sizeBytes;
+
+    int parityGroupSize = ParityPolicy.SHORT_GROUP_SIZE;
 
     /** The time that the sender's uplink took for the message. It is 0 if the downlink need not queue it (again). */
     int serializationNanos;

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.node.transport.ParityPolicy;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 import org.zinder.zircon.testbed.simulation.engine.Event;
 
@@ -100,7 +101,8 @@ final class Dial extends Event {
     private void accept(NodeProcess acceptor) {
         SimulatedLink acceptorEnd = SimulatedLink.createPair(acceptor, dialer);
         dialerEnd = acceptorEnd.getRemoteEnd();
-        acceptorEnd.postHandshake(this, roundTripNanos / 2 + acceptorEnd.drawLossDelayNanos(1, false));
+        acceptorEnd.postHandshake(
+                this, roundTripNanos / 2 + acceptorEnd.drawLossDelayNanos(1, ParityPolicy.SHORT_GROUP_SIZE, false));
         acceptorEnd.open(acceptor.transport::accept);
     }
 
@@ -121,7 +123,7 @@ final class Dial extends Event {
         NodeConditions conditions = receiver.getConditions();
         PacketModel.Path path =
                 new PacketModel.Path(conditions.lossRate(), conditions.meanLossBurstLength(), roundTripNanos, false);
-        return PacketModel.drawLossDelayNanos(acceptor.networkRandom, path, packetCount, PacketModel.SHORT_GROUP_SIZE);
+        return PacketModel.drawLossDelayNanos(acceptor.networkRandom, path, packetCount, ParityPolicy.SHORT_GROUP_SIZE);
     }
 
     private void scheduleAtTarget(long delayNanos) {

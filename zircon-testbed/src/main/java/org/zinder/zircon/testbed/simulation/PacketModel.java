@@ -9,10 +9,9 @@ import java.util.random.RandomGenerator;
  */
 final class PacketModel {
     static final int PAYLOAD_BYTES = 1400;
-    static final int SHORT_GROUP_SIZE = 13;
 
-    /** The group size while the uplink has a backlog. */
-    static final int LONG_GROUP_SIZE = 30;
+    /** The group size of a message that is sent without parity. */
+    static final int NO_PARITY = 0;
 
     /** The headers of IP, UDP, QUIC and a stream frame, the authentication tag, and a share of an acknowledgement. */
     private static final int OVERHEAD_BYTES = 90;
@@ -30,9 +29,12 @@ final class PacketModel {
     }
 
     static int getWireBytes(int sizeBytes, int groupSize) {
-        int packetCount = getPacketCount(sizeBytes);
-        int parityBytes = Math.min(sizeBytes, PAYLOAD_BYTES) + OVERHEAD_BYTES;
-        return sizeBytes + packetCount * OVERHEAD_BYTES + Math.ceilDiv(packetCount, groupSize) * parityBytes;
+        return sizeBytes + getPacketCount(sizeBytes) * OVERHEAD_BYTES + getParityBytes(sizeBytes, groupSize);
+    }
+
+    static int getParityBytes(int sizeBytes, int groupSize) {
+        int groupCount = groupSize == NO_PARITY ? 0 : Math.ceilDiv(getPacketCount(sizeBytes), groupSize);
+        return groupCount * (Math.min(sizeBytes, PAYLOAD_BYTES) + OVERHEAD_BYTES);
     }
 
     /**
@@ -40,22 +42,24 @@ final class PacketModel {
      * a round trip. If a burst takes the end of a round on an idle link, nothing reveals it until a probe passes.
      */
     static long drawLossDelayNanos(RandomGenerator random, Path path, int packetCount, int groupSize) {
+        int parityCount = groupSize == NO_PARITY ? 0 : 1;
+        int stride = groupSize == NO_PARITY ? Long.SIZE : groupSize;
         long delayNanos = 0;
         for (int missingCount = packetCount; missingCount > 0; ) {
             int sentCount = missingCount;
             boolean tailLost = false;
             missingCount = 0;
-            for (int first = 0; first < sentCount; first += groupSize) {
-                int memberCount = Math.min(groupSize, sentCount - first);
-                long lostPackets = drawLostPackets(random, path, memberCount + 1);
+            for (int first = 0; first < sentCount; first += stride) {
+                int memberCount = Math.min(stride, sentCount - first);
+                long lostPackets = drawLostPackets(random, path, memberCount + parityCount);
                 int lostCount = Long.bitCount(lostPackets);
-                missingCount += lostCount > 1 ? Math.min(lostCount, memberCount) : 0;
-                tailLost = lostPackets >>> (memberCount - 1) == 0b11;
+                missingCount += lostCount > parityCount ? Math.min(lostCount, memberCount) : 0;
+                tailLost = Long.bitCount(lostPackets >>> (memberCount - 1)) > parityCount;
             }
             if (tailLost && !path.busy) {
                 delayNanos += drawProbeDelayNanos(random, path);
                 // The count included the last packet, which the probe replaces, and its parity.
-                missingCount = Math.max(0, missingCount - 2);
+                missingCount = Math.max(0, missingCount - 1 - parityCount);
             }
             delayNanos += missingCount > 0 ? path.roundTripNanos * 9 / 8 : 0;
         }

@@ -14,6 +14,7 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.wire.MessageCodec;
+import org.zinder.zircon.node.transport.ParityPolicy;
 import org.zinder.zircon.testbed.simulation.engine.Event;
 
 /**
@@ -63,6 +64,9 @@ final class SimulatedLink implements Link {
 
     /** Messages that arrived before the handshake finished or during a partition, and will be retransmitted. */
     private @Nullable List<Delivery> heldDeliveries;
+
+    /** Created with the first chunk, which most links never carry. */
+    private @Nullable ParityPolicy parityPolicy;
 
     private int windowBytes = INITIAL_WINDOW_BYTES;
     private int roundBytes;
@@ -175,7 +179,7 @@ final class SimulatedLink implements Link {
         long arrivalNanos = departureNanos
                 + roundTripNanos / 2
                 + PROCESSING_NANOS
-                + drawLossDelayNanos(packetCount, recordActivity(departureNanos));
+                + drawLossDelayNanos(packetCount, delivery.parityGroupSize, recordActivity(departureNanos));
         if (process.core instanceof SharedCore core) {
             delivery.coreWaitMicros = (int) (core.getBacklogNanos() / 1000);
             core.addMessage(packetCount);
@@ -190,10 +194,21 @@ final class SimulatedLink implements Link {
         process.events.post(remoteShardIndex, delivery, arrivalNanos);
     }
 
-    long drawLossDelayNanos(int packetCount, boolean busy) {
+    /** Returns {@code groupSize}, or {@link PacketModel#NO_PARITY} if this end has spent its parity budget. */
+    int chargeParity(int sizeBytes, int groupSize) {
+        if (parityPolicy == null) {
+            parityPolicy = new ParityPolicy(process::getNanoTime);
+        }
+        if (!parityPolicy.hasBudget()) {
+            return PacketModel.NO_PARITY;
+        }
+        parityPolicy.recordParity(PacketModel.getParityBytes(sizeBytes, groupSize));
+        return groupSize;
+    }
+
+    long drawLossDelayNanos(int packetCount, int groupSize, boolean busy) {
         PacketModel.Path path = new PacketModel.Path(lossRate, process.uplink.lossBurstLength, roundTripNanos, busy);
-        return PacketModel.drawLossDelayNanos(
-                process.networkRandom, path, packetCount, process.uplink.getParityGroupSize());
+        return PacketModel.drawLossDelayNanos(process.networkRandom, path, packetCount, groupSize);
     }
 
     void receive(Delivery delivery) {

@@ -122,8 +122,8 @@ final class SimulatedTransport implements Transport {
      */
     boolean passDownlink(Delivery delivery) {
         long nowNanos = process.getNanoTime();
-        long durationNanos = (long)
-                (PacketModel.getWireBytes(delivery.sizeBytes, PacketModel.SHORT_GROUP_SIZE) * downlinkNanosPerByte);
+        long durationNanos =
+                (long) (PacketModel.getWireBytes(delivery.sizeBytes, delivery.parityGroupSize) * downlinkNanosPerByte);
         long startNanos = nowNanos - delivery.serializationNanos;
         downlinkBusyUntilNanos = Math.max(downlinkBusyUntilNanos, startNanos) + durationNanos;
         if (downlinkBusyUntilNanos <= nowNanos) {

@@ -10,6 +10,7 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.node.transport.ParityPolicy;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 
 /**
@@ -26,7 +27,6 @@ final class Uplink {
     /** The transport paces at this share of the uplink. A chunk after an idle time leaves at the full rate. */
     static final double PACED_SHARE = 0.95;
 
-    private static final int MAX_SHORT_GROUP_BACKLOG_BYTES = 80_000;
     private static final long NO_TUNNEL = Long.MIN_VALUE;
 
     /** The uplink refuses a small message while the earlier ones need longer than this. */
@@ -85,10 +85,6 @@ final class Uplink {
         return true;
     }
 
-    int getParityGroupSize() {
-        return queuedBytes > MAX_SHORT_GROUP_BACKLOG_BYTES ? PacketModel.LONG_GROUP_SIZE : PacketModel.SHORT_GROUP_SIZE;
-    }
-
     private void transmitCopy(SimulatedLink link, Delivery delivery, RepairUploads.PendingPull pull, long costBytes) {
         double chunkCount = (double) costBytes / Chunk.SIZE_BYTES;
         double wireBytes = chunkCount * getWireBytes(link, delivery);
@@ -112,6 +108,7 @@ final class Uplink {
     }
 
     private void transmitChunk(SimulatedLink link, Delivery delivery) {
+        delivery.parityGroupSize = link.chargeParity(delivery.sizeBytes, ParityPolicy.getGroupSize(queuedBytes));
         long durationNanos = chargeTransmission(link, delivery);
         long earliestNanos = process.getNanoTime() + repairUploads.yieldUplink(durationNanos);
         long startNanos = Math.max(busyUntilNanos, earliestNanos);
@@ -121,7 +118,7 @@ final class Uplink {
     }
 
     private double getWireBytes(SimulatedLink link, Delivery delivery) {
-        return PacketModel.getWireBytes(delivery.sizeBytes, getParityGroupSize()) / (1 - link.getLossRate());
+        return PacketModel.getWireBytes(delivery.sizeBytes, delivery.parityGroupSize) / (1 - link.getLossRate());
     }
 
     private long chargeTransmission(SimulatedLink link, Delivery delivery) {

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.node.transport.ParityPolicy;
 
 class PacketModelTest {
     private static final int SAMPLE_COUNT = 400_000;
@@ -29,7 +30,7 @@ class PacketModelTest {
         PacketModel.Path path = new PacketModel.Path(0.03, 3, 100_000_000, false);
 
         long[] delaysNanos = IntStream.range(0, SAMPLE_COUNT)
-                .mapToLong(_ -> PacketModel.drawLossDelayNanos(random, path, 24, PacketModel.SHORT_GROUP_SIZE))
+                .mapToLong(_ -> PacketModel.drawLossDelayNanos(random, path, 24, ParityPolicy.SHORT_GROUP_SIZE))
                 .sorted()
                 .toArray();
 
@@ -42,7 +43,7 @@ class PacketModelTest {
         PacketModel.Path path = new PacketModel.Path(lossRate, meanBurstLength, 100_000_000, false);
         return IntStream.range(0, SAMPLE_COUNT)
                 .map(_ -> Long.signum(
-                        PacketModel.drawLossDelayNanos(random, path, packetCount, PacketModel.SHORT_GROUP_SIZE)))
+                        PacketModel.drawLossDelayNanos(random, path, packetCount, ParityPolicy.SHORT_GROUP_SIZE)))
                 .average()
                 .orElseThrow();
     }
