@@ -72,7 +72,7 @@ public final class ProtocolNode {
         this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizePeak, this::onRingChanged);
         this.storage = new Storage(host, settings, ring, router::routeFromExit, counters);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, wiring);
-        this.client = new Client(host, tunnels, self.color(), settings.replicaCount(), counters);
+        this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
     }
 
     /** Starts listening and joins the network. */

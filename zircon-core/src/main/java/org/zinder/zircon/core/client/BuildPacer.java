@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.OverloadThrottle;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
 import org.zinder.zircon.core.support.TokenBucket;
@@ -28,21 +29,30 @@ final class BuildPacer {
 
     private static final Duration OVERLOADED_URGENT_DELAY_PER_TUNNEL = Duration.ofSeconds(1);
 
+    /**
+     * A starting process lags while it loads its classes, on an idle host too. This many builds ignore the lag, which
+     * nearly always gives exits of two colors.
+     */
+    private static final int UNTHROTTLED_FIRST_BUILD_COUNT = 4;
+
     private final Scheduler scheduler;
     private final Alarm retryAlarm;
     private final TokenBucket budget;
     private final Backoff backoff;
     private final OverloadThrottle throttle;
+    private long unthrottledBuildCount;
     private long buildAfterNanos;
     private int consecutiveFailureCount;
 
     /** A refusal sets {@code retryAlarm}, unless it waits for the end of a running build. */
-    BuildPacer(Host host, Alarm retryAlarm) {
+    BuildPacer(Host host, Role role, Alarm retryAlarm) {
         this.scheduler = host.scheduler();
         this.retryAlarm = retryAlarm;
         this.budget = new TokenBucket(scheduler, BUILD_BURST, BUILDS_PER_SECOND);
         this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(30), host.random());
         this.throttle = new OverloadThrottle(host);
+        // A reader serves nobody, so no work has precedence over its tunnels.
+        this.unthrottledBuildCount = role == Role.READER ? Long.MAX_VALUE : UNTHROTTLED_FIRST_BUILD_COUNT;
     }
 
     /** Whether recent failures forbid a build beside the {@code runningCount} that are in progress. */
@@ -61,7 +71,9 @@ final class BuildPacer {
     boolean tryAcquire(boolean urgent, int tunnelCount) {
         Duration delayPerTunnel = urgent ? OVERLOADED_URGENT_DELAY_PER_TUNNEL : OVERLOADED_DELAY_PER_TUNNEL;
         int delayCount = tunnelCount + Math.min(consecutiveFailureCount, MAX_PARALLEL_FAILURES);
-        if (!throttle.tryAcquire(delayPerTunnel.multipliedBy(delayCount), retryAlarm)) {
+        if (unthrottledBuildCount > 0) {
+            unthrottledBuildCount--;
+        } else if (!throttle.tryAcquire(delayPerTunnel.multipliedBy(delayCount), retryAlarm)) {
             return false;
         }
         if (!budget.tryAcquire()) {

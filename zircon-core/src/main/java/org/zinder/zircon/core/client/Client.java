@@ -3,8 +3,8 @@ package org.zinder.zircon.core.client;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.zinder.zircon.core.host.Host;
-import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Counters;
 import org.zinder.zircon.core.tunnel.Tunnels;
@@ -20,13 +20,13 @@ public final class Client {
     private final Alarm dispatchAlarm;
     private final Deque<Session> waitingSessions = new ArrayDeque<>(2);
 
-    public Client(Host host, Tunnels tunnels, Color ownColor, int replicaCount, Counters counters) {
+    public Client(Host host, Tunnels tunnels, Member self, int replicaCount, Counters counters) {
         this.host = host;
         this.counters = counters;
-        this.routableColors = ColorSet.ALL.without(ownColor);
+        this.routableColors = ColorSet.ALL.without(self.color());
         this.replicaCount = replicaCount;
         this.dispatchAlarm = new Alarm(host.scheduler(), this::dispatchTasks);
-        this.pool = new TunnelPool(host, tunnels, counters, this::dispatchSoon);
+        this.pool = new TunnelPool(host, self.role(), tunnels, counters, this::dispatchSoon);
         this.sharedSession = new Session(this, host, true);
     }
 

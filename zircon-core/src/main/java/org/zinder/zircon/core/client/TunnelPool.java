@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Counters;
 import org.zinder.zircon.core.tunnel.Channel;
@@ -59,14 +60,14 @@ final class TunnelPool implements Tunnel.Listener {
     private boolean everBuilt;
 
     /** {@code capacityListener} runs when a queued request may have become sendable. */
-    TunnelPool(Host host, Tunnels tunnels, Counters counters, Runnable capacityListener) {
+    TunnelPool(Host host, Role role, Tunnels tunnels, Counters counters, Runnable capacityListener) {
         this.host = host;
         this.tunnels = tunnels;
         this.counters = counters;
         this.capacityListener = capacityListener;
         this.downlink = new Downlink(host.scheduler(), active);
         this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintainTunnels);
-        this.pacer = new BuildPacer(host, maintenanceAlarm);
+        this.pacer = new BuildPacer(host, role, maintenanceAlarm);
     }
 
     /** A live view of the tunnels that take new requests. */

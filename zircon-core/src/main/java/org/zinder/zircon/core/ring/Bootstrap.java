@@ -22,6 +22,7 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -34,6 +35,9 @@ final class Bootstrap {
     private static final int MAX_REMEMBERED_COUNT = 32;
     private static final int SEEDS_PER_FOUNDING_ROUND = 3;
     private static final int REMEMBERED_PER_ROUND = 4;
+
+    /** A user waits for a reader to join, and each round that reaches no seed doubles the wait. */
+    private static final int SEEDS_PER_READER_ROUND = 2;
 
     /** Once a node has links, it contacts a seed in one round of this many, which keeps the seeds' load low. */
     private static final int ROUNDS_PER_SEED_CONTACT = 16;
@@ -128,7 +132,7 @@ final class Bootstrap {
                 || (peers.isOnRing() && peers.getRoutingTable().size() == 0);
         if (isolated) {
             entered = false;
-            dialSeeds(1);
+            dialSeeds(peers.getSelf().role() == Role.READER ? SEEDS_PER_READER_ROUND : 1);
             dialRemembered(REMEMBERED_PER_ROUND);
             alarm.runWithin(isolatedBackoff.nextDelay());
             return;

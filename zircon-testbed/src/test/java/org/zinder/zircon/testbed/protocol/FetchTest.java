@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinder.zircon.testbed.protocol.Networks.getStatus;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
@@ -16,6 +18,25 @@ import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 class FetchTest {
+    @Test
+    void firstTimeReadersFetchWithinTenSecondsWhenOneSeedOfFourIsLive() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.MIXED, 100)) {
+            ChunkKey key = Networks.saveChunks(network, network.getNodes().getLast(), 1)
+                    .getFirst();
+            network.getNodes().subList(1, SimulatedNetwork.SEED_COUNT).forEach(SimulatedNode::crash);
+            network.runFor(Duration.ofMinutes(1));
+
+            List<FetchResult> results = new ArrayList<>();
+            for (int readerCount = 1; readerCount <= 30; readerCount++) {
+                ChunkSession session =
+                        network.addNode(Role.READER).getProtocolNode().openSession();
+                session.fetch(key, ChunkSession.Urgency.BULK, results::add);
+                network.runFor(Duration.ofSeconds(10));
+                assertThat(results).hasSize(readerCount).allMatch(FetchResult.Found.class::isInstance);
+            }
+        }
+    }
+
     @Test
     void smallestNetworkFindsSavedChunkAndDeniesAbsentKey() {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 16)) {

@@ -46,6 +46,23 @@ class OverloadTest {
     }
 
     @Test
+    void lagDelaysNeitherAVolunteersFirstTunnelsNorAnyOfAReaders() {
+        try (SimulatedNetwork network = Networks.startNetwork(5, NetworkProfile.REFERENCE, 100)) {
+            SimulatedNode volunteer = network.createNode(Role.VOLUNTEER);
+            SimulatedNode reader = network.createNode(Role.READER);
+            for (SimulatedNode node : List.of(volunteer, reader)) {
+                node.setHostWrapper(host -> wrapHost(host, new AtomicBoolean(true)));
+                node.start();
+            }
+
+            network.runFor(Duration.ofSeconds(4));
+
+            assertThat(getStatus(volunteer).tunnelCount()).isEqualTo(4);
+            assertThat(getStatus(reader).tunnelCount()).isGreaterThanOrEqualTo(8);
+        }
+    }
+
+    @Test
     void overloadedNetworkServesChunksAndAdmitsAJoiner() {
         try (SimulatedNetwork network = new SimulatedNetwork(2, NetworkProfile.REFERENCE)) {
             AtomicBoolean overloaded = new AtomicBoolean();

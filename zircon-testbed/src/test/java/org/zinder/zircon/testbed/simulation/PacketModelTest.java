@@ -15,12 +15,20 @@ class PacketModelTest {
     void independentLossDelaysGroupOnlyIfItLosesTwoPackets() {
         double atMostOneLost = Math.pow(0.99, 14) + 14 * 0.01 * Math.pow(0.99, 13);
 
-        assertThat(measureDelayedShare(0.01, 1, 13)).isCloseTo(1 - atMostOneLost, Percentage.withPercentage(5));
+        assertThat(measureDelayedShare(0.01, 1, 13, ParityPolicy.SHORT_GROUP_SIZE))
+                .isCloseTo(1 - atMostOneLost, Percentage.withPercentage(5));
+    }
+
+    @Test
+    void anyLossDelaysAMessageWithoutParity() {
+        assertThat(measureDelayedShare(0.01, 1, 24, PacketModel.NO_PARITY))
+                .isCloseTo(1 - Math.pow(0.99, 24), Percentage.withPercentage(5));
     }
 
     @Test
     void burstUsuallyTakesLonePacketWithItsCopy() {
-        assertThat(measureDelayedShare(0.03, 3, 1)).isCloseTo(0.03 * 2 / 3, Percentage.withPercentage(5));
+        assertThat(measureDelayedShare(0.03, 3, 1, ParityPolicy.SHORT_GROUP_SIZE))
+                .isCloseTo(0.03 * 2 / 3, Percentage.withPercentage(5));
     }
 
     /** {@code TransportBenchmark} measured 359 and 480 ms. Without probe timeouts the model gives 112 ms. */
@@ -38,12 +46,11 @@ class PacketModelTest {
         assertThat(delaysNanos[SAMPLE_COUNT * 99 / 100]).isBetween(250_000_000L, 500_000_000L);
     }
 
-    private static double measureDelayedShare(double lossRate, double meanBurstLength, int packetCount) {
+    private static double measureDelayedShare(double lossRate, double meanBurstLength, int packetCount, int groupSize) {
         SplittableRandom random = new SplittableRandom(1);
         PacketModel.Path path = new PacketModel.Path(lossRate, meanBurstLength, 100_000_000, false);
         return IntStream.range(0, SAMPLE_COUNT)
-                .map(_ -> Long.signum(
-                        PacketModel.drawLossDelayNanos(random, path, packetCount, ParityPolicy.SHORT_GROUP_SIZE)))
+                .map(_ -> Long.signum(PacketModel.drawLossDelayNanos(random, path, packetCount, groupSize)))
                 .average()
                 .orElseThrow();
     }
