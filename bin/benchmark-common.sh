@@ -14,11 +14,6 @@ start_cluster() {
   is_running=true
 }
 
-# Arguments: the step's name, then options of `bench run`.
-apply_load() {
-  "$zircon" bench run --dir "$cluster" --history-dir "$directory/results/$1" --zipf-rate 0 "${@:2}"
-}
-
 # Arguments: a node's index, and the name of one of its string fields. Prints nothing for a field that is null.
 read_node_field() {
   sed -n "/\"$2\" :/{s/.*: \"\(.*\)\".*/\1/p;t;s/.*//p}" "$cluster/cluster.json" | sed -n "$(($1 + 1))p"
