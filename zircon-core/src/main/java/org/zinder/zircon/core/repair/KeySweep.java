@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.repair;
 
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.model.Arc;
@@ -7,6 +8,8 @@ import org.zinder.zircon.core.model.ChunkKey;
 
 /** Applies an asynchronous action to the stored keys of an arc, a batch at a time. */
 final class KeySweep {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
     private final RepairContext context;
     private final int batchSize;
     private final BiConsumer<ChunkKey, Runnable> action;
@@ -26,11 +29,16 @@ final class KeySweep {
 
     /**
      * Processes the next batch, from the cursor if that is in {@code arc} and otherwise from its start. Calls back with
-     * whether the arc has more keys.
+     * whether the arc has more keys. A failed listing looks like the end of the arc, so it is retried.
      */
     void runBatch(Arc arc, Consumer<Boolean> callback) {
         Arc remaining = arc.contains(cursor) ? Arc.between(cursor, arc.getEnd()) : arc;
+        long faultCount = context.getStore().getFaultCount();
         context.getStore().listKeys(remaining, batchSize, keys -> {
+            if (keys.isEmpty() && context.getStore().getFaultCount() != faultCount) {
+                context.host().scheduler().schedule(RETRY_DELAY, () -> runBatch(arc, callback));
+                return;
+            }
             boolean hasMore = keys.size() == batchSize && keys.getLast().getLocation() != arc.getEnd();
             cursor = hasMore ? keys.getLast().getLocation() + 1 : arc.start();
             openCount = keys.size() + 1;

@@ -72,7 +72,7 @@ public final class Repair {
         this.range = new RangeController(context, this::onRangeAdjusted);
         this.evictor = new Evictor(context, puller::dispatchTasks);
         this.handBack = new HandBack(context);
-        this.scrubber = new Scrubber(context);
+        this.scrubber = new Scrubber(context, this::checkStoreFaults);
         this.reconcileAlarm = context.createAlarm(this::requestReconciliation);
         this.retryBackoff = new Backoff(
                 Duration.ofSeconds(1), Duration.ofMinutes(5), context.host().random());
@@ -139,11 +139,12 @@ public final class Repair {
         }
     }
 
-    /** Reconciles soon if the store has lost chunks. */
+    /** Reconciles soon, and verifies the other chunks, if the store has lost chunks. */
     public void checkStoreFaults() {
         if (context.getStore().getFaultCount() != observedFaultCount) {
             observedFaultCount = context.getStore().getFaultCount();
             reconcileWithin(CHANGE_DELAY);
+            scrubber.onStoreFault();
         }
     }
 
@@ -237,7 +238,7 @@ public final class Repair {
         Duration delay = Alarm.addJitter(MAINTENANCE_INTERVAL, context.host().random());
         context.host().scheduler().schedule(delay, () -> {
             scheduleMaintenance();
-            scrubber.scrubChunks(MAINTENANCE_INTERVAL, this::requestReconciliation);
+            scrubber.readSample(MAINTENANCE_INTERVAL, this::requestReconciliation);
         });
     }
 
@@ -269,6 +270,7 @@ public final class Repair {
             }
             range.adjustRadius();
             handBack.onReconciled();
+            scrubber.onReconciled();
             reconcileIfDue();
         }
 

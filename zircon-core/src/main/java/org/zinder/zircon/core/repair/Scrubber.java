@@ -2,48 +2,131 @@ package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.support.Backoff;
 
-/** Reads every stored chunk about once a month. The store verifies what it reads, and drops a corrupt chunk. */
+/**
+ * Reads stored chunks, since the store verifies what it reads and drops a corrupt chunk, which counts as a replica until
+ * then. Samples cover the store about once a month. One fault suggests more, so it starts a full pass.
+ */
 final class Scrubber {
-    private static final Duration FULL_PASS_DURATION = Duration.ofDays(30);
+    private static final Duration SAMPLING_CYCLE_DURATION = Duration.ofDays(30);
+
+    /** Detects a store with a tenth of its chunks corrupt with a probability of 97%. */
+    private static final int MIN_SAMPLE_SIZE = 32;
+
     private static final int BATCH_SIZE = 2;
 
-    private final RepairContext context;
-    private final KeySweep sweep;
-    private boolean started;
-    private boolean active;
+    /** Limits a full pass to 125 chunks, or 4 MB, a second. */
+    private static final long MIN_BATCH_INTERVAL_NANOS = Duration.ofMillis(16).toNanos();
 
-    Scrubber(RepairContext context) {
+    /** A full pass takes at most this share of the time of a slow or busy disk. */
+    private static final double MAX_DISK_TIME_SHARE = 0.25;
+
+    /** A batch that waited for an index rebuild or a suspended host says nothing about the disk's speed. */
+    private static final long MAX_BATCH_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** The pause between full passes doubles while the store keeps failing. */
+    private static final Duration MIN_PASS_PAUSE = Duration.ofHours(1);
+
+    private static final Duration MAX_PASS_PAUSE = Duration.ofDays(7);
+
+    private final RepairContext context;
+    private final Runnable batchListener;
+    private final KeySweep sampleSweep;
+    private final KeySweep passSweep;
+    private final Backoff passBackoff;
+    private boolean sampled;
+    private boolean sampling;
+    private boolean passPending;
+    private long nextPassAtNanos;
+
+    /** {@code batchListener} runs after each batch of reads, which may have caused faults. */
+    Scrubber(RepairContext context, Runnable batchListener) {
         this.context = context;
-        this.sweep = new KeySweep(
+        this.batchListener = batchListener;
+        this.sampleSweep = createSweep(context);
+        this.passSweep = createSweep(context);
+        this.passBackoff =
+                new Backoff(MIN_PASS_PAUSE, MAX_PASS_PAUSE, context.host().random());
+        this.nextPassAtNanos = context.getNanoTime();
+    }
+
+    private static KeySweep createSweep(RepairContext context) {
+        return new KeySweep(
                 context, BATCH_SIZE, (key, completion) -> context.getStore().read(key, _ -> completion.run()));
     }
 
-    /** Reads the share of the store that is due in {@code interval}. */
-    void scrubChunks(Duration interval, Runnable callback) {
-        if (active) {
-            return;
+    /** Takes the first sample once the node knows its range, which finds damage from the node's downtime. */
+    void onReconciled() {
+        if (!sampled) {
+            sampled = true;
+            sampleSweep.setCursor(drawLocation());
+            readSample(Duration.ZERO, () -> {});
         }
-        active = true;
-        if (!started) {
-            // A random start in the node's range covers the store even if the node never runs for a whole pass.
-            started = true;
-            Arc arc = context.getView().toArc(context.getView().getRepairExtent());
-            sweep.setCursor(arc.start()
-                    + Math.unsignedMultiplyHigh(
-                            arc.span(), context.host().random().nextLong()));
-        }
-        long dueCount = context.getStore().getChunkCount() / FULL_PASS_DURATION.dividedBy(interval);
-        runBatches(dueCount / BATCH_SIZE + 1, callback);
     }
 
-    private void runBatches(long batchCount, Runnable callback) {
-        sweep.runBatch(Arc.WHOLE_RING, _ -> {
+    /** Reads the share of the store that is due in {@code interval}. */
+    void readSample(Duration interval, Runnable callback) {
+        if (sampling) {
+            callback.run();
+            return;
+        }
+        sampling = true;
+        long chunkCount = context.getStore().getChunkCount();
+        long dueCount = chunkCount * interval.toSeconds() / SAMPLING_CYCLE_DURATION.toSeconds();
+        runSampleBatches(Math.max(dueCount, Math.min(chunkCount, MIN_SAMPLE_SIZE)) / BATCH_SIZE + 1, callback);
+    }
+
+    /** Schedules a full pass, unless one is scheduled or running. */
+    void onStoreFault() {
+        if (passPending) {
+            return;
+        }
+        passPending = true;
+        long delayNanos = nextPassAtNanos - context.getNanoTime();
+        if (-delayNanos > MAX_PASS_PAUSE.toNanos()) {
+            passBackoff.reset();
+        }
+        context.host().scheduler().schedule(Math.max(0, delayNanos), () -> {
+            long start = drawLocation();
+            passSweep.setCursor(start);
+            runPassBatch(Arc.between(start, start - 1));
+        });
+    }
+
+    /** A random start in the node's range covers the store even if the node never runs for a whole cycle or pass. */
+    private long drawLocation() {
+        Arc arc = context.getView().toArc(context.getView().getRepairExtent());
+        return arc.start()
+                + Math.unsignedMultiplyHigh(arc.span(), context.host().random().nextLong());
+    }
+
+    private void runSampleBatches(long batchCount, Runnable callback) {
+        sampleSweep.runBatch(Arc.WHOLE_RING, _ -> {
+            batchListener.run();
             if (batchCount > 1) {
-                runBatches(batchCount - 1, callback);
+                runSampleBatches(batchCount - 1, callback);
             } else {
-                active = false;
+                sampling = false;
                 callback.run();
+            }
+        });
+    }
+
+    private void runPassBatch(Arc arc) {
+        long startNanos = context.getNanoTime();
+        passSweep.runBatch(arc, hasMore -> {
+            batchListener.run();
+            if (hasMore) {
+                long busyNanos = context.getNanoTime() - startNanos;
+                long intervalNanos = Math.max(MIN_BATCH_INTERVAL_NANOS, (long) (busyNanos / MAX_DISK_TIME_SHARE));
+                context.host()
+                        .scheduler()
+                        .schedule(Math.min(MAX_BATCH_PAUSE_NANOS, intervalNanos - busyNanos), () -> runPassBatch(arc));
+            } else {
+                passPending = false;
+                nextPassAtNanos =
+                        context.getNanoTime() + passBackoff.nextDelay().toNanos();
             }
         });
     }

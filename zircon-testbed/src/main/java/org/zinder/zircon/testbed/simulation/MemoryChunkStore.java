@@ -2,8 +2,10 @@ package org.zinder.zircon.testbed.simulation;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ public final class MemoryChunkStore implements ChunkStore {
     private static final int MIN_GROWTH_COUNT = 16;
 
     private final ToLongFunction<ChunkKey> costFunction;
+    private final Set<ChunkKey> corruptKeys = new HashSet<>(0);
     private long capacityBytes;
     private @Nullable Scheduler scheduler;
     /** The locations of {@link #chunks}, so that a search touches one array. */
@@ -34,7 +37,9 @@ public final class MemoryChunkStore implements ChunkStore {
     private int chunkCount;
     private long usedBytes;
     private long faultCount;
+    private long readCount;
     private boolean failingWrites;
+    private boolean failingListings;
 
     /** {@code costFunction} gives the bytes that each key represents, and is the same for all nodes. */
     public MemoryChunkStore(long capacityBytes, ToLongFunction<ChunkKey> costFunction) {
@@ -52,6 +57,7 @@ public final class MemoryChunkStore implements ChunkStore {
         ChunkKey key = stampedChunk.getKey();
         int searchResult = findIndex(key);
         if (searchResult >= 0) {
+            corruptKeys.remove(key);
             return true;
         }
         if (usedBytes + getCostBytes(key) > capacityBytes) {
@@ -74,6 +80,15 @@ public final class MemoryChunkStore implements ChunkStore {
         return findIndex(key) >= 0;
     }
 
+    /** The chunks that {@link #corruptSlot} has damaged and no read has found yet. */
+    public int getCorruptSlotCount() {
+        return corruptKeys.size();
+    }
+
+    public long getReadCount() {
+        return readCount;
+    }
+
     /** Visits the stored keys in ascending order. */
     public void forEachKey(Consumer<ChunkKey> visitor) {
         visitKeys(Arc.WHOLE_RING, chunkCount, visitor);
@@ -82,6 +97,11 @@ public final class MemoryChunkStore implements ChunkStore {
     /** Fault: every write fails, as after an fsync error. */
     public void setFailingWrites(boolean failing) {
         failingWrites = failing;
+    }
+
+    /** Fault: {@link #listKeys} fails, as while the index is being rebuilt. */
+    public void setFailingListings(boolean failing) {
+        failingListings = failing;
     }
 
     /** Fault: other files take or release space on the disk. */
@@ -95,10 +115,16 @@ public final class MemoryChunkStore implements ChunkStore {
         faultCount++;
     }
 
+    /** Fault: a stored chunk becomes corrupt. The store lists it until a read detects that. */
+    public void corruptSlot(ChunkKey key) {
+        corruptKeys.add(key);
+    }
+
     /** Fault: all chunks are lost. */
     public void wipeChunks() {
         locations = new long[0];
         chunks = new StampedChunk[0];
+        corruptKeys.clear();
         chunkCount = 0;
         usedBytes = 0;
         faultCount++;
@@ -106,6 +132,10 @@ public final class MemoryChunkStore implements ChunkStore {
 
     @Override
     public void read(ChunkKey key, Consumer<@Nullable StampedChunk> callback) {
+        readCount++;
+        if (corruptKeys.contains(key)) {
+            corruptChunk(key);
+        }
         int index = findIndex(key);
         StampedChunk stored = index < 0 ? null : chunks[index];
         runAfter(stored == null ? INDEX_LATENCY_NANOS : READ_LATENCY_NANOS, () -> callback.accept(stored));
@@ -133,7 +163,11 @@ public final class MemoryChunkStore implements ChunkStore {
     public void listKeys(Arc arc, int maxCount, Consumer<List<ChunkKey>> callback) {
         runAfter(READ_LATENCY_NANOS, () -> {
             List<ChunkKey> keys = new ArrayList<>();
-            visitKeys(arc, maxCount, keys::add);
+            if (failingListings) {
+                faultCount++;
+            } else {
+                visitKeys(arc, maxCount, keys::add);
+            }
             callback.accept(keys);
         });
     }
@@ -180,6 +214,7 @@ public final class MemoryChunkStore implements ChunkStore {
     private void removeChunk(ChunkKey key) {
         int index = findIndex(key);
         if (index >= 0) {
+            corruptKeys.remove(key);
             moveTail(index + 1, index);
             usedBytes -= getCostBytes(key);
         }
