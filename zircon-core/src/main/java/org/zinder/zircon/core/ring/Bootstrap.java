@@ -22,7 +22,6 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
-import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -33,11 +32,10 @@ import org.zinder.zircon.core.support.Backoff;
  */
 final class Bootstrap {
     private static final int MAX_REMEMBERED_COUNT = 32;
-    private static final int SEEDS_PER_FOUNDING_ROUND = 3;
     private static final int REMEMBERED_PER_ROUND = 4;
 
-    /** A user waits for a reader to join, and each round that reaches no seed doubles the wait. */
-    private static final int SEEDS_PER_READER_ROUND = 2;
+    /** Each round that reaches no seed doubles the wait. If half of the seeds are down, one in 64 joins needs a third. */
+    private static final int SEEDS_PER_ROUND = 3;
 
     /** Once a node has links, it contacts a seed in one round of this many, which keeps the seeds' load low. */
     private static final int ROUNDS_PER_SEED_CONTACT = 16;
@@ -132,7 +130,7 @@ final class Bootstrap {
                 || (peers.isOnRing() && peers.getRoutingTable().size() == 0);
         if (isolated) {
             entered = false;
-            dialSeeds(peers.getSelf().role() == Role.READER ? SEEDS_PER_READER_ROUND : 1);
+            dialSeeds(SEEDS_PER_ROUND);
             dialRemembered(REMEMBERED_PER_ROUND);
             alarm.runWithin(isolatedBackoff.nextDelay());
             return;
@@ -141,7 +139,7 @@ final class Bootstrap {
         if (peers.isOnRing()) {
             // Seeds that start apart each found a ring, so a node that sees few peers keeps trying all of them.
             boolean small = peers.getRoutingTable().size() < 2 * Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
-            dialSeeds(small ? SEEDS_PER_FOUNDING_ROUND : host.random().nextInt(ROUNDS_PER_SEED_CONTACT) == 0 ? 1 : 0);
+            dialSeeds(small ? SEEDS_PER_ROUND : host.random().nextInt(ROUNDS_PER_SEED_CONTACT) == 0 ? 1 : 0);
             dialRemembered(urgent ? 2 : 1);
             lookUpOwnLocation();
         } else if (ringPeerCount == 1) {
