@@ -105,6 +105,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED</argLine>
+          <!-- As in bin/zircon: the JVM cannot open non-ASCII paths in the C locale. -->
+          <environmentVariables>
+            <LC_ALL>C.UTF-8</LC_ALL>
+          </environmentVariables>
           <!-- One JVM per five cores, and at least one. -->
           <forkCount>0.2C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

@@ -37,10 +37,11 @@ public final class DirectoryIndex {
     }
 
     /** The length of the table that follows the first {@link #HEADER_BYTES} bytes. */
-    public static int decodeTableLength(byte[] header) {
+    public static int decodeTableLength(byte[] header, long maxContentBytes) {
         require(header.length == HEADER_BYTES && header[0] == VERSION, "the directory lacks a header of version 1");
         int tableBytes = ByteBuffer.wrap(header).getInt(1);
         require(tableBytes >= 0 && tableBytes <= MAX_TABLE_BYTES, "the directory's page table exceeds 1 MiB");
+        require(HEADER_BYTES + tableBytes <= maxContentBytes, "the directory's page table exceeds its content");
         return tableBytes;
     }
 

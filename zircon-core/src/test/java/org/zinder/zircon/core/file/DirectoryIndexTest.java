@@ -43,7 +43,7 @@ class DirectoryIndexTest {
 
     @Test
     void oversizedPageTableIsRefusedFromTheHeader() {
-        assertThatThrownBy(() -> DirectoryIndex.decodeTableLength(new byte[] {1, 0x7f, 0, 0, 0}))
+        assertThatThrownBy(() -> DirectoryIndex.decodeTableLength(new byte[] {1, 0x7f, 0, 0, 0}, Long.MAX_VALUE))
                 .isInstanceOf(MalformedContentException.class);
     }
 
@@ -67,7 +67,8 @@ class DirectoryIndexTest {
     }
 
     private static List<FileEntry> decodeEntries(byte[] listing) {
-        int tableBytes = DirectoryIndex.decodeTableLength(Arrays.copyOf(listing, DirectoryIndex.HEADER_BYTES));
+        int tableBytes =
+                DirectoryIndex.decodeTableLength(Arrays.copyOf(listing, DirectoryIndex.HEADER_BYTES), Long.MAX_VALUE);
         DirectoryIndex index = DirectoryIndex.decodeTable(
                 Arrays.copyOfRange(listing, DirectoryIndex.HEADER_BYTES, DirectoryIndex.HEADER_BYTES + tableBytes));
         List<FileEntry> entries = new ArrayList<>();

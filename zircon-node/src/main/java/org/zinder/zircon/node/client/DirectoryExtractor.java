@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.FileEntry;
-import org.zinder.zircon.core.file.MalformedContentException;
 
 /** Unpacks the entries below a prefix. They are adjacent in the content, so one sequential request delivers them all. */
 final class DirectoryExtractor {
@@ -31,10 +30,9 @@ final class DirectoryExtractor {
         this.prefix = prefix;
         this.root = root;
         createdDirectory = root;
-        int tableBytes = DirectoryIndex.decodeTableLength(stream.readBytes(DirectoryIndex.HEADER_BYTES));
-        if (DirectoryIndex.HEADER_BYTES + tableBytes > stream.getContent().sizeBytes()) {
-            throw new MalformedContentException("the directory's page table exceeds its content");
-        }
+        int tableBytes = DirectoryIndex.decodeTableLength(
+                stream.readBytes(DirectoryIndex.HEADER_BYTES),
+                stream.getContent().sizeBytes());
         stream.seekRange(DirectoryIndex.HEADER_BYTES, tableBytes);
         DirectoryIndex index = DirectoryIndex.decodeTable(stream.readBytes(tableBytes));
         index.verifySize(stream.getContent().sizeBytes());

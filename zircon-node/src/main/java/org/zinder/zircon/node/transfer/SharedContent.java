@@ -70,13 +70,11 @@ final class SharedContent {
         long sizeBytes = getTree().getManifest().getLayout().sizeBytes();
         byte[] firstBlock = readRange(0, Math.min(sizeBytes, ChunkCipher.BLOCK_BYTES));
         InputStream start = new ByteArrayInputStream(firstBlock);
-        int tableBytes = DirectoryIndex.decodeTableLength(start.readNBytes(DirectoryIndex.HEADER_BYTES));
+        int tableBytes = DirectoryIndex.decodeTableLength(start.readNBytes(DirectoryIndex.HEADER_BYTES), sizeBytes);
         DirectoryIndex index = DirectoryIndex.decodeTable(
                 tableBytes <= start.available()
                         ? start.readNBytes(tableBytes)
-                        : readRange(
-                                DirectoryIndex.HEADER_BYTES,
-                                Math.min(tableBytes, sizeBytes - DirectoryIndex.HEADER_BYTES)));
+                        : readRange(DirectoryIndex.HEADER_BYTES, tableBytes));
         index.verifySize(sizeBytes);
         return index;
     }

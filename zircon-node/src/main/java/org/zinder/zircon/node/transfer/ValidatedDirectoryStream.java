@@ -23,7 +23,7 @@ final class ValidatedDirectoryStream extends BlockInputStream {
     protected @Nullable ByteBuffer readBlock() throws IOException {
         if (index == null) {
             byte[] header = readExactly(DirectoryIndex.HEADER_BYTES);
-            byte[] table = readExactly(DirectoryIndex.decodeTableLength(header));
+            byte[] table = readExactly(DirectoryIndex.decodeTableLength(header, Long.MAX_VALUE));
             index = DirectoryIndex.decodeTable(table);
             return ByteBuffer.allocate(header.length + table.length)
                     .put(header)
