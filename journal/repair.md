@@ -84,7 +84,9 @@ The proportional estimate has a cost. A node that sees few members of a replica 
 this run 203 pull requests were critical although no key had fewer than 7 copies, against none before, and a holder's
 share reached 67%. The simulator's routine share trusts the flag, so it does not show these. The flag therefore
 now assumes that hidden nodes have the key. That left 7 such requests, for newly inserted keys, and 0, 28, 240 and 539 keys
-in minute 20 of the run above.
+in minute 20 of the run above. The flag ignores the order of the recipients, so all of a critical key's pulls carry it
+until the next reconciliation. A node from which 5 members are hidden never sets it, and leaves that to the closer nodes.
+A first test put the copies on random members and passed under the old rule too. `RepairTest` puts them on one side of the key.
 
 No order can raise the count at the moment of the crash. What remains after it is bandwidth: keys share their holders in
 groups, and 5 holders at a fifth of 20 Mbit/s need 7 minutes to copy 1 GB once.
@@ -171,6 +173,22 @@ Open:
   copies. The likely cause is a plan from an incomplete view, which outlives the grace period when a pass takes a minute.
   Sparse slots cannot be pulled, so that setup never settled. A single restart pulled nothing.
 - A part that differs by one key is listed in full, so the bytes of a pass grow with the store.
+
+## A corrupt disk
+
+Eight minutes after every slot of one node was corrupted, 86 of 160 chunks had 11 intact copies, because a slot counted until
+the 30-day scrub reached it. Any fault now starts a paced full pass. The store does not say which faults are corruption, so
+an overflowing queue costs a pass too, and the doubling pause bounds that cost. A node also samples 32 chunks after its
+first reconciliation, and at least as many at each maintenance, where a small store got 2. An idle node still needs up to
+30 minutes to notice; we did not add a timer for that.
+
+A failed listing looks like the end of an arc, so an index rebuild would have ended a pass at once. It could also end a
+hand-back sweep as if it had succeeded. `KeySweep` now retries.
+
+One run on 20 real nodes in 2 processes, on 4 busy cores, with 1,000 chunks: one node was restarted with all 755 slots
+corrupt. It had dropped all of them 33 s after the restart command, and every chunk had 12 intact copies after 95 s. That
+includes the grace period of 60 s. All 400 fetches at other nodes succeeded. We did not measure fetch latency during the
+pass of a large store.
 
 ## Key lists
 

@@ -3,13 +3,20 @@ package org.zinder.zircon.testbed.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
@@ -40,6 +47,37 @@ class RepairTest {
             archive.network.runFor(Duration.ofSeconds(200));
 
             assertThat(archive.getMinCopyCount()).isGreaterThanOrEqualTo(7);
+        }
+    }
+
+    @Test
+    void onlyKeysWithAtMostFourCopiesArePulledAsCritical() {
+        try (Archive archive = new Archive(12, 100)) {
+            Map<ChunkKey, Integer> copyCountByKey = new HashMap<>();
+            for (int index = 0; index < 600; index++) {
+                StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+                int copyCount = 4 + index % 2;
+                List<SimulatedNode> members = new ArrayList<>(archive.listReplicaSet(chunk.getKey()));
+                // All copies are on one side of the key, so a member on the other side sees few of them.
+                long location = chunk.getKey().getLocation();
+                members.sort(Comparator.comparingLong(node -> node.getMember().getLocation() - location));
+                members.subList(0, copyCount)
+                        .forEach(node -> node.getChunkStore().putChunk(chunk));
+                copyCountByKey.put(chunk.getKey(), copyCount);
+            }
+            Set<Integer> criticalCopyCounts = new HashSet<>();
+            archive.network.setObserver((_, _, message) -> {
+                if (message instanceof Message.Request request
+                        && request.query() instanceof StorageQuery.Pull pull
+                        && pull.critical()) {
+                    criticalCopyCounts.add(copyCountByKey.get(pull.key()));
+                }
+            });
+
+            archive.keys.addAll(copyCountByKey.keySet());
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(31))).isTrue();
+
+            assertThat(criticalCopyCounts).containsExactly(4);
         }
     }
 
