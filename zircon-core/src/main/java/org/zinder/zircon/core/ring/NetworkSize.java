@@ -10,26 +10,21 @@ import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.PeerStatus;
-import org.zinder.zircon.core.model.Color;
-import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
  * Estimates the number of ring nodes, and compares it with a slowly decaying peak. A part of the network that is cut
- * off forms a ring that looks healthy but lacks keys, and only its low density reveals it. All inputs from peers pass
- * through a median, so one liar changes nothing.
+ * off forms a ring that looks healthy but lacks keys, and only its low density reveals it. Sizes from peers pass
+ * through {@link SizeEstimate} and peaks through a median, so both ignore the extreme claim of one liar.
  */
 final class NetworkSize {
-    /** Losing a fifth leaves about 0.75 of the peak, which noise inflates. Each half of an even split has under 0.5. */
-    private static final double MIN_INTACT_SHARE = 0.55;
+    /** Losing a fifth leaves 0.7 to 0.9 of the peak, and each half of an even split has 0.4 to 0.6. */
+    private static final double MIN_INTACT_SHARE = 0.6;
 
-    /** The local estimate reacts before the median does, but its standard deviation is a fifth. */
+    /** The local estimate reacts before the peers' do, but its standard deviation is a fifth. */
     private static final double MIN_LOCAL_SHARE = 0.3;
 
     private static final Duration PEAK_HALF_LIFE = Duration.ofHours(12);
-
-    /** One less than the ring links per color and side, so that one lost neighbor barely moves the estimate. */
-    private static final int DENSITY_RANK = RingView.NEIGHBORS_PER_COLOR_AND_SIDE - 1;
 
     /** A change by the first factor is advertised at once, and one by the second after a quiet interval. */
     private static final double URGENT_CHANGE = 1.2;
@@ -37,13 +32,6 @@ final class NetworkSize {
     private static final double ROUTINE_CHANGE = 1.08;
     private static final Duration QUIET_INTERVAL = Duration.ofSeconds(30);
 
-    /** Ring neighbors share their estimation error, so distant peers are used alone when there are this many. */
-    private static final int MIN_DISTANT_SAMPLE_COUNT = 8;
-
-    /** A noisy estimate must not raise the peak. In a small network few samples cover most nodes. */
-    private static final int MIN_PEAK_SAMPLE_COUNT = 16;
-
-    private static final int SMALL_NETWORK_SIZE = 100;
     private static final int MIN_INHERITANCE_SAMPLE_COUNT = 8;
     private static final Duration UPDATE_DELAY = Duration.ofSeconds(1);
     private static final Duration UPDATE_INTERVAL = Duration.ofMinutes(5);
@@ -53,7 +41,6 @@ final class NetworkSize {
     private final PeerTable peers;
     private final Runnable changeListener;
     private final Alarm updateAlarm;
-    private List<Peer> neighbors = List.of();
     private int localEstimate = 1;
     private int estimate = 1;
     private double peak;
@@ -100,56 +87,36 @@ final class NetworkSize {
 
     /** {@code current} is in clockwise order from this node. */
     void setNeighbors(List<Peer> current) {
-        neighbors = current;
-        localEstimate = estimateFromDensity(current);
+        localEstimate = SizeEstimate.estimateLocalSize(current);
         updateAlarm.runWithin(UPDATE_DELAY);
     }
 
-    /** Divides the gaps between the nearest nodes of each color by the arcs that they span, or counts a tiny ring. */
-    private static int estimateFromDensity(List<Peer> neighbors) {
-        double spanSum = 0;
-        for (Color color : Color.ALL) {
-            long[] locations = neighbors.stream()
-                    .filter(peer -> peer.getColor() == color)
-                    .mapToLong(Peer::getLocation)
-                    .toArray();
-            if (locations.length < 2 * DENSITY_RANK) {
-                return neighbors.size() + 1;
-            }
-            spanSum += Locations.getClockwiseFraction(
-                    locations[locations.length - DENSITY_RANK], locations[DENSITY_RANK - 1]);
-        }
-        return (int) Math.round(Color.COUNT * (2 * DENSITY_RANK * Color.COUNT - 1) / spanSum);
-    }
-
     private void update() {
-        List<PeerStatus> all = new ArrayList<>();
-        List<PeerStatus> distant = new ArrayList<>();
+        List<PeerStatus> statuses = new ArrayList<>();
+        List<SizeEstimate.Sample> samples = new ArrayList<>();
         for (Peer peer : peers.isOnRing() ? peers.getRoutingTable().getPeers() : peers.getPeers()) {
             if (peer.isOnRing() && peer.getStatus() instanceof PeerStatus status && status.networkSize() > 0) {
-                all.add(status);
-                if (!neighbors.contains(peer)) {
-                    distant.add(status);
-                }
+                statuses.add(status);
+                samples.add(new SizeEstimate.Sample(peer.getLocation(), status.networkSize()));
             }
         }
-        IntStream samples = (distant.size() >= MIN_DISTANT_SAMPLE_COUNT ? distant : all)
-                .stream().mapToInt(PeerStatus::networkSize);
-        estimate = Math.max(
-                1, getMedian(peers.isOnRing() ? IntStream.concat(samples, IntStream.of(localEstimate)) : samples));
-        updatePeak(all, distant.size());
+        if (peers.isOnRing()) {
+            samples.add(new SizeEstimate.Sample(peers.getSelf().getLocation(), localEstimate));
+        }
+        SizeEstimate combined = SizeEstimate.combineSamples(samples);
+        estimate = combined.size();
+        updatePeak(statuses, combined.lowerBound());
         advertiseChanges();
         updateAlarm.runWithin(UPDATE_INTERVAL);
         changeListener.run();
     }
 
-    private void updatePeak(List<PeerStatus> statuses, int distantCount) {
+    private void updatePeak(List<PeerStatus> statuses, int sizeLowerBound) {
         long nowNanos = scheduler.getNanoTime();
         peak *= Math.pow(0.5, (double) (nowNanos - peakDecayedAtNanos) / PEAK_HALF_LIFE.toNanos());
         peakDecayedAtNanos = nowNanos;
-        if (distantCount >= MIN_PEAK_SAMPLE_COUNT || estimate < SMALL_NETWORK_SIZE) {
-            peak = Math.max(peak, estimate);
-        }
+        // The peak keeps the largest error for hours, so an estimate from a small part of the ring counts less.
+        peak = Math.max(peak, sizeLowerBound);
         // A joiner takes its peers' peak. The value is revised until enough peers have outvoted a lying first one.
         if (!inheritanceFinal) {
             inheritedPeak = getMedian(statuses.stream().mapToInt(PeerStatus::networkSizePeak));

@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -45,6 +47,27 @@ class RingTest {
             network.runFor(Duration.ofSeconds(60));
             assertRingIsComplete(network.getNodes());
             assertThat(network.getNodes()).allMatch(node -> getStatus(node).networkIntact());
+        }
+    }
+
+    /** With this seed the median of the peers' densities fails at six survivors. */
+    @Test
+    void survivorsOfTheLossOfAFifthPassTheSizeTest() {
+        try (SimulatedNetwork network = Networks.startNetwork(23, NetworkProfile.REFERENCE, 64)) {
+            Networks.selectFifth(network).forEach(SimulatedNode::crash);
+            network.runFor(Duration.ofMinutes(1));
+            assertThat(network.getRunningNodes())
+                    .allMatch(node -> getStatus(node).networkIntact());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void bothHalvesOfAnEvenSplitFailTheSizeTest(long seed) {
+        try (SimulatedNetwork network = Networks.startNetwork(seed, NetworkProfile.REFERENCE, 100)) {
+            network.partition(network.getNodes().subList(0, 50), PartitionDirection.BOTH);
+            network.runFor(Duration.ofMinutes(1));
+            assertThat(network.getNodes()).noneMatch(node -> getStatus(node).networkIntact());
         }
     }
 
@@ -85,10 +108,8 @@ class RingTest {
 
             network.heal();
             restarted.forEach(SimulatedNode::start);
-            network.runUntil(
-                    () -> joiners.stream().allMatch(node -> getStatus(node).ready()), Networks.JOIN_TIMEOUT);
+            network.runUntilReady(Networks.JOIN_TIMEOUT);
 
-            assertThat(joiners).allMatch(node -> getStatus(node).ready());
             assertThat(joiners).allMatch(node -> network.fetch(node, key) instanceof FetchResult.Found);
         }
     }

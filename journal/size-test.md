@@ -1,0 +1,56 @@
+# The size test
+
+## Problem
+
+Near 100 ring nodes, a survivor of the loss of a fifth failed the size test for over five minutes. Measuring that showed the
+opposite error to be more frequent: a tenth of the nodes of an even split passed. There were three causes:
+
+- The estimate was the median of the distant peers alone, once there were 8. One density has a standard deviation of a fifth, and
+  so few peers share their errors. At 100 nodes, estimates were 0.79 to 1.23 of the true size (1st to 99th percentile).
+- The peak kept the highest of them, up to 1.47 at 64 nodes. From 100 nodes on it rose only with 16 distant peers, so
+  at 200 nodes some peaks stayed at 0.55.
+- If one color had fewer than 6 neighbors, the local estimate fell to the neighbor count.
+
+## Decision
+
+`SizeEstimate` weights all samples by the arc that they describe, and pools a sparse color with the others. The peak follows
+the estimate less its standard error. The threshold is 0.6, since 0.55 rejected a half only with the help of an inflated
+peak. The cost is that a side with 55 to 60% of the nodes now abstains. The messages are unchanged.
+
+`models/SizeTestRates.java`, with the testbed on the class path and arguments such as `reference 1 64:20 100:20`, cuts off a random
+fifth or half. The survivors are the other side of the fifth. Odd seeds first replace half of the nodes. Each cell has the nodes with the
+wrong result after 15, 30, 60 and 300 s, at 30cc868 and then with only this change.
+
+| Nodes | Seeds | Survivors that fail | Cut-off fifth that passes | Halves that pass |
+|---|---|---|---|---|
+| 16 | 20 | 0, 0, 0, 0 → 0, 0, 0, 0 of 260 | 0, 0, 0, 0 → 1, 0, 0, 0 of 60 | 139, 33, 0, 0 → 67, 4, 0, 0 of 320 |
+| 32 | 20 | 0, 0, 0, 0 → 0, 0, 0, 0 of 520 | 2, 0, 0, 0 → 0, 0, 0, 0 of 120 | 170, 0, 0, 0 → 63, 0, 0, 0 of 640 |
+| 64 | 20 | 7, 12, 19, 20 → 0, 0, 1, 1 of 1,020 | 5, 0, 0, 0 → 0, 0, 0, 0 of 260 | 354, 99, 44, 44 → 258, 0, 0, 0 of 1,280 |
+| 100 | 20 | 0, 0, 0, 0 → 0, 0, 0, 0 of 1,600 | 0, 0, 0, 0 → 2, 0, 0, 0 of 400 | 817, 321, 185, 186 → 367, 45, 1, 0 of 2,000 |
+| 200 | 10 | 0, 1, 2, 3 → 0, 0, 0, 0 of 1,600 | 1, 0, 0, 0 → 0, 0, 0, 0 of 400 | 769, 350, 262, 268 → 445, 20, 12, 11 of 2,000 |
+| 1,000 | 2 | 0, 0, 0, 0 → 1, 0, 0, 0 of 1,600 | 0, 0, 0, 0 → 1, 0, 0, 0 of 400 | 375, 101, 78, 68 → 195, 6, 2, 1 of 2,000 |
+| 64, `mixed` | 10 | 27, 46, 46, 46 → 0, 1, 2, 2 of 439 | 1, 0, 0, 0 → 2, 0, 0, 0 of 109 | 44, 2, 0, 0 → 90, 0, 0, 0 of 548 |
+| 150, `mixed` | 6 | 1, 1, 2, 2 → 0, 0, 0, 0 of 589 | 0, 0, 0, 0 → 3, 0, 0, 0 of 148 | 271, 181, 177, 176 → 48, 0, 0, 0 of 737 |
+
+At 15 s the estimates are still falling, and some cells are worse. A node then abstains because it has lost 40% of its neighbors. So
+we also counted the cut-off nodes that were still synced, on `mixed` with 64 nodes (10 seeds) and 150 (4 seeds):
+
+| Synced after | 10 s | 15 s | 20 s | 25 s | 30 s | 40 s |
+|---|---|---|---|---|---|---|
+| Fifth, of 207 | 83 → 104 | 0 → 1 | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 |
+| Halves, of 1,036 | 862 → 930 | 4 → 3 | 0 → 0 | 0 → 0 | 37 → 0 | 145 → 0 |
+
+Around 10 s the links are timing out, and somewhat more nodes are still synced than before. We did not find out why; the
+old fall to the neighbor count is the likely cause.
+
+## What else we learned
+
+- Without the pooling of a sparse color, the counts after 300 s were about the same: 1 survivor at 64 nodes, and 3 and 8 nodes of the
+  halves at 100 and 200. We did not measure the other changes separately.
+- We expected the errors of dense and sparse arcs to cancel. With a sample from every node, the error is still 4% at 100 nodes,
+  against 5% for the median of them all. The gain is in using few, uneven samples well. Two draft tests that assumed 3% on average
+  and 10% at most failed, and a test of the weighting replaced them.
+- We blamed the remaining peaks of 1.2 at 64 nodes on the first samples of a join. Ignoring estimates with a standard error above 9%
+  changed no count.
+- A mean gives a liar some weight. Among 30 samples, at 45 to 200 nodes, an extreme claim moved the estimate by 1% on average and
+  7% at most, over 400 rings.
