@@ -48,11 +48,49 @@ Real video readers now retry 27 to 65 of 9,188 requests without a fault, and req
 video is no faster than before: 303 to 313 s on a busier machine. Headers and parity datagrams alone need about 276 s, so little is
 left to gain above the transport.
 
+### Parity filled the downlink
+
+I had blamed the remaining misses on a busy machine. That was wrong: with 8 of 32 cores in use by the cluster, four slow readers took
+308, 323, 335 and 336 s through churn and the loss of a fifth (30cc868, one run). Samples of their status showed the downlink 93 to 100% full
+outside the first 6 s, with 39 kB received for each chunk. Parity datagrams were 3 kB of that. They save a round trip, which a
+reader with seconds of requests in flight does not notice.
+
+| Option | Assessment |
+|---|---|
+| The reader asks its guards for no parity | Rejected on paper: the request would tell a guard that its neighbor is the reader (`deniable`). |
+| No parity toward a peer that advertises a slow uplink | Rejected on paper: its single chunks would lose parity too, and a fast link's video would keep it. |
+| A budget for each link, 256 KiB and then 3 kB/s (`ParityPolicy`) | Chosen. It needs no message, and treats relayed and own transfers alike. |
+
+| Slow reader's video | Before | With the budget |
+|---|---|---|
+| 100 processes, one run each | 308, 323, 335, 336 s | 280, 292, 292, 296, 324 s |
+| The same: bytes received, over the file's size | 1.17 to 1.33 | 1.11 to 1.28 |
+| 40,000 simulated nodes, seed 1: the slowest of 10 and of 6 | 312 s | 279 s |
+
+The second real run had twice the load of single chunks. Its 324 s belong to a reachable volunteer, which meanwhile pulled 19 MB of repairs and
+sent 126 kB/s, most of it as a relay. Pausing that work while a node reads would show its neighbors when it reads, so it continues.
+
 ### A void experiment
 
 To try settings quickly I restarted only the readers with a new build. Four settings gave the same 12 to 13 MB. Between the two
 builds the impairment had moved the spacing of a sender's datagrams to the receiver, so a new node among old ones measured
 3.2 MB/s on a 0.19 MB/s uplink, and never used the settings. All processes of an impaired cluster must run one build.
+
+## A first-time reader took its own start-up for overload
+
+`zircon get --invite` took 4.4 to 8.8 s on a quiet machine, and up to 28 s on a busy one. A trace of six starts showed all guards linked
+after about 2.5 s, and then one tunnel build every 1 to 1.5 s. Loading classes stalls the event loop for 135 to 200 ms once, and the
+[overload throttle](overload.md) then paced the builds until two exits had different colors.
+
+| Option | Assessment |
+|---|---|
+| Ignore the lag in a process's first seconds | Not built. The uplink measurement and the timeouts need that lag. |
+| No throttle for the first 10 s | Not built. A restart of many nodes on one host would build all tunnels at once. |
+| No throttle for a reader, or for a volunteer's first 4 builds | Chosen. Ten starts took 3.1 to 5.6 s, after the loss of a fifth. |
+
+New volunteers still took 4.8 to 15.5 s. In the slowest traced start, the first three seeds did not answer: a test cluster gives a joiner running nodes as
+seeds, and 45% of those are behind NAT. One seed in each round, with a doubling pause, put the fourth dial 6 s after the first. A round now dials three.
+The traces also showed that a joiner already dialed a second seed after its first link, so the seeds get about 1.5 times the dials.
 
 ## A symmetric NAT looked like a changing address
 

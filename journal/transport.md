@@ -35,7 +35,8 @@ too. The data datagrams stay plain QUIC: the receiver XORs whatever came since t
 One parity per chunk leaves 2.8% of hops with two losses, two leave 1.4% and three 1.0% (computed). The measured p99
 was 195 ms with groups of 13 and of 9, so 13 is used while the uplink has room (8% overhead) and 30 under a backlog (4%).
 XOR does little against bursts: at 3% loss in bursts of 3, a chunk took 66 / 174 / 546 ms. An interleaved or
-Reed-Solomon code is the next thing to try there.
+Reed-Solomon code is the next thing to try there. A sustained transfer later got
+[a budget for parity](nat-and-slow-links.md#parity-filled-the-downlink).
 
 ## Streams and the initial window
 
