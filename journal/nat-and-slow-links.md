@@ -123,9 +123,8 @@ nodes that were not ready. After five minutes there were nine; none had a link o
 simulator gave an arriving node 4 of its 100 seeds, where a real invite lists up to 64. It now does the same. The protocol needed no
 change: `RingTest` shows that readers and volunteers recover without seeds and guards.
 
-That test also showed that the size estimate is noisy near 100 ring nodes. After the loss of about a fifth, estimates were 67 to 105 and peaks
-91 to 134, and one node failed the size test for over five minutes. It abstains meanwhile. This is not fixed, and the new test was narrowed
-to the joining nodes because of it.
+That test also showed that the size estimate was noisy near 100 ring nodes: one survivor abstained for over five minutes, and I narrowed the
+test to the joining nodes. [The size test](size-test.md) has the causes and the fix, and the test covers all live nodes again.
 
 ## Slow joins
 

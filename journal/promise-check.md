@@ -214,4 +214,4 @@ Two of the script's assertions failed because they expected more than the manual
 - Eight minutes after every slot of one node was corrupted, 86 of 160 chunks had 11 intact copies instead of 12. In each
   case the twelfth was a corrupt slot that this node still indexed. It had replaced 112 of its 750 chunks, and reported
   `catching_up` for 4.6 minutes. Finding many corrupt slots evidently does not speed up the 30-day scrub, so such a disk
-  counts as a replica until then. The committed script still has this assertion.
+  counts as a replica until then. The committed script still has this assertion. [A fault now starts a full pass](repair.md#a-corrupt-disk).
