@@ -25,7 +25,8 @@ the manual and the commands' help, without reading the core, the node, the simul
 | `cluster add` and `restart` return when the nodes can fetch | `testbed.md` | `available` applies from that moment |
 | The k copies are in the key's neighborhood | requirements | Only indirectly: other nodes find them |
 
-The [check of the manual](#the-check-of-the-manual) covers further promises once, without load. Neither check covers these:
+The [check of the manual](#the-check-of-the-manual) and [its second run](#the-second-check-of-the-manual) cover further promises
+once, without load. No check covers these:
 
 | Promise | Source | Why not |
 |---|---|---|
@@ -36,6 +37,9 @@ The [check of the manual](#the-check-of-the-manual) covers further promises once
 | Routing, repair traffic and a hot file at 40,000 nodes | requirements | 100 nodes cannot show them. |
 | The browser page, NAT traversal, UPnP, systemd, the release archive, expiry after hours | `reading.md`, `home-networks.md`, `volunteering.md` | Not run |
 | The HTTP API's limits on connections, file requests and tickets; a failing fsync | `http-api.md`, `chunk-store.md` | Not run |
+| The scrub's rate, its 30-day coverage and the pause between full passes | `storage.md` | They need hours, or gigabytes in each store. |
+| The size test against a liar, its peak's half-life, and an even split with 16 or more nodes on each side | `storage.md` | They need a lying member, hours, or a larger second cluster. |
+| 503 within 2 s in a node's first 15 s; the upload limit; the Java library | `http-api.md`, `home-networks.md`, `library.md` | Not run. The checker applies only the 5 s limit. |
 
 ## How a black box sees k copies
 
@@ -182,6 +186,32 @@ Run 4's command at 2d7e7b0, with the unchanged checker and seed 980894128, at lo
 held. All 10,034 fetches at healthy nodes finished within 5 s, and all 1,057 chunks and 52 files were read back. The
 10-minute partition and `replace-all` have not run at this commit.
 
+### Run 8: five scenarios and uneven partitions, failed
+
+    bin/zircon cluster up --dir DIR --nodes 100 --profile reference --join-rate 2    # commit ee19923
+    bin/zircon history run --dir DIR                                                 # drew seed 289660115
+
+The run was stopped after 21 minutes, because a second cluster had shown [a false not-found](#a-false-not-found). So
+`replace-all` and the read-back did not run, and **`durable` is unverified**: `history check` lists every item as not read
+back. It also prints "holds" for `complete-run` and `no-traces`, which says nothing about an interrupted run.
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 81 | 1,384 of 1,384 | 699 | 128 of 128 |
+| A fifth killed | 74 | 1,324 of 1,324 | 1,052 | 119 of 119 |
+| Their restart with old disks, and after | 106 | 2,166 of 2,166 | 789 | 196 of 196 |
+| A fifth paused, and after | 89 | 2,304 of 2,304 | 1,685 | 208 of 208 |
+| A fifth cut off for 10 minutes, and after | 197 | 11,625 of 11,625 | 1,462 | 1,078 of 1,078 |
+| A fifth restarted with empty disks, and after | 140 | 2,220 of 2,220 | 1,932 | 207 of 207 |
+| All killed and restarted, and part of the step after | 214 | 574 of 574 | 725 | 48 of 48 |
+
+**`answer-within-5-s` was broken twice**: a 503 after 5.16 s and a 200 after 5.09 s. They were sent 0.08 and 0.23 s after
+their nodes were resumed with SIGCONT, at a load of 62 to 89, while the second cluster was starting. No starting node
+answered late, at a load of up to 214.
+
+`verified-bytes`, `no-false-not-found`, `ack-after-k`, `defined-answer` and `available` held. All 2,235 acknowledged chunks
+had at least 12 copies at their acknowledgement. The checker's 15 tests passed, so it still detects the planted defects.
+
 ## The check of the manual
 
 The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
@@ -215,3 +245,50 @@ Two of the script's assertions failed because they expected more than the manual
   case the twelfth was a corrupt slot that this node still indexed. It had replaced 112 of its 750 chunks, and reported
   `catching_up` for 4.6 minutes. Finding many corrupt slots evidently does not speed up the 30-day scrub, so such a disk
   counts as a replica until then. The committed script still has this assertion. [A fault now starts a full pass](repair.md#a-corrupt-disk).
+
+## The second check of the manual
+
+The README, the changelog and the user and storage pages of `docs/` were listed again at ee19923, beside run 8. A script
+checked the following promises on 20 processes on loopback, with `--path-cache 0` and under `nice`. The invites named 16
+seeds, of which 4 existed. **Three rows failed.**
+
+| Promise | Source | Method and result |
+|---|---|---|
+| No partition makes a saved chunk not-found | `architecture.md` | **Broken** once, in a split of 12 and 8 nodes: [see below](#a-false-not-found). |
+| An even split neither denies nor acknowledges | `storage.md` | **Broken for denials.** In 2 of 3 splits one fetch of an absent key got 404, after 6.8 s; the other 1,424 got 503. No insert was acknowledged, but 10 nodes cannot hold 12 copies. No node reported `networkIntact` from 15 s to 75 s. |
+| A name that is not valid UTF-8 is an error before anything is sent | `publishing.md` | Holds inside a directory: 6 of 6 such trees exit with 2, and nothing is inserted. **Broken for the argument**: [see below](#a-path-argument-that-is-not-utf-8). |
+| A cut-off fifth neither denies nor acknowledges | `storage.md` | For 90 s, the 4 nodes refused all 1,072 fetches and 90 inserts. The other 16 answered all 1,072 fetches correctly and acknowledged all 90 inserts. |
+| The sample at a start finds corruption, and a full pass follows | `storage.md` | Two stopped nodes had one bit flipped in 297 of 297 and in 88 of 353 slots. With no client load, neither indexed a corrupt slot 28 s after the restart command. After 77 s all 496 chunks had 12 intact copies. |
+| Links, invites and data directories need no conversion | `CHANGELOG.md` | 30cc868 wrote 20 data directories, 4 links and the invites, and its nodes were killed. ee19923 kept all 5,904 copies, the tokens and the guards. It served 600 of 600 fetches, and each link through a node and through a reader invite. |
+| A new node needs one live seed | `home-networks.md` | With 15 of 16 seeds down, at a load of 98 to 191, 4 of 4 readers got a file, after 6.2, 6.3, 10.1 and 47.7 s. One volunteer was ready after 32 s. A second had no peer after 22 s, when the script's timeout ended it. Joining with every seed down did not run. |
+| Refusals of `--invite` and of `get --json` without a regular output | `CHANGELOG.md` | 5 of 5 cases exit with 2 and one line. |
+| `status` exits with 1 if the node is silent for 5 s | `cli.md` | It did, after 5.8 s, with a paused node. |
+
+### A false not-found
+
+The history checker cuts off a fifth, and sends 2 inserts a second. This test cut off 7 or 8 of 20 nodes with
+`cluster partition`. For 12 s it sent each side up to 7 inserts a second, and up to 40 fetches a second of the keys that the
+other side had acknowledged. Times are from the return of that command.
+
+| Sides | Load | Acknowledgements of the larger side | The last, s | Fetches of those keys on the smaller side | 404 |
+|---|---|---|---|---|---|
+| 13 and 7 | 30 | 38 | 6.8 | 368 | 0 |
+| 12 and 8 | 35 | 31 | 6.8 | 354 | **1** |
+| 13 and 7 | 111 | 15 | 6.9 | 166 | 0 |
+| 12 and 8 | 197 | 26 | 6.5 | 276 | 0 |
+
+The insert got its 201 at 1.87 s. The fetch was sent at 2.25 s and got its 404 at 6.59 s. After healing, all 20 nodes
+returned the chunk.
+
+This denial and both of the even splits came 6.6 to 6.8 s after the partition, just after the link timeout of 6 s. A node
+may deny a key after its first links have closed and before it has lost 40% of its ring neighbors. That cause is a guess
+from the timing.
+
+### A path argument that is not UTF-8
+
+    echo intended > $'f\xff'; echo other > $'f\xef\xbf\xbd'
+    zircon put $'f\xff'              # exits with 0; the link's content is "other"
+    zircon get LINK -o $'o\xff'      # exits with 0, and writes $'o\xef\xbf\xbd'
+
+Invalid bytes in an argument become U+FFFD, so the command uses another path. A directory behaves the same. If that other
+path does not exist, `put` exits with 2 and "no such file or directory".
