@@ -57,6 +57,14 @@ public final class ViewTracker {
         return Math.max(0, holdUntilNanos - scheduler.getNanoTime());
     }
 
+    /** The neighbors that were lost in the last 30 s and have not reconnected. */
+    public long countRecentLosses() {
+        long nowNanos = scheduler.getNanoTime();
+        return lossNanosByNode.values().stream()
+                .filter(lossNanos -> nowNanos - lossNanos <= LOSS_WINDOW_NANOS)
+                .count();
+    }
+
     /** Rebuilds the view if the ring has changed. Returns the colors that lost a neighbor other than to a closer one. */
     public ColorSet update() {
         List<Neighbor> neighbors = ring.isOnRing() ? ring.getNeighbors() : List.of();

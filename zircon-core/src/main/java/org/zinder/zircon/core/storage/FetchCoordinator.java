@@ -105,9 +105,17 @@ final class FetchCoordinator {
         return !known
                 && holders == 0
                 && 2 * Long.bitCount(denying & voters) > Long.bitCount(voters)
-                && Long.bitCount(answered) >= MIN_ANSWERED_SHARE * Long.bitCount(polled)
+                && Long.bitCount(answered) >= MIN_ANSWERED_SHARE * countExpectedAnswers()
                 && view.isNear(key.getLocation())
                 && views.isAuthoritative();
+    }
+
+    /**
+     * Suspected and recently lost neighbors of any color count as silent. In a partition the links to probed nodes time
+     * out first, which would otherwise leave a view in which every replica answers.
+     */
+    private long countExpectedAnswers() {
+        return Long.bitCount(polled | view.selectNodes(Neighbor::isSuspected)) + views.countRecentLosses();
     }
 
     private void readFromFastest(long candidates) {

@@ -5,8 +5,11 @@ import static org.zinder.zircon.testbed.protocol.Networks.getStatus;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -71,6 +74,37 @@ class FetchTest {
             assertThat(network.insert(holder, SimulatedChunk.createRandom(network.getRandom())))
                     .isFalse();
         }
+    }
+
+    /** The other side may have acknowledged any key. Links to it close one after another, between 6 and 16 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 10})
+    void sideWithAtMostHalfOfTheNodesDeniesNoKeyWhileItsLinksTimeOut(int sideSize) {
+        List<Long> denyingSeeds = new ArrayList<>();
+        for (long seed = 1; seed <= 20; seed++) {
+            try (SimulatedNetwork network = Networks.startNetwork(seed, NetworkProfile.LOOPBACK, 20)) {
+                List<SimulatedNode> shuffled = new ArrayList<>(network.getNodes());
+                Collections.shuffle(shuffled, network.getRandom());
+                List<SimulatedNode> side = shuffled.subList(0, sideSize);
+                network.partition(side, PartitionDirection.BOTH);
+                List<FetchResult> results = new ArrayList<>();
+                for (int index = 0; index < 400; index++) {
+                    ChunkKey key =
+                            SimulatedChunk.createRandom(network.getRandom()).getKey();
+                    side.get(index % sideSize)
+                            .getProtocolNode()
+                            .getSharedSession()
+                            .fetch(key, ChunkSession.Urgency.INTERACTIVE, results::add);
+                    network.runFor(Duration.ofMillis(50));
+                }
+                network.runFor(Duration.ofSeconds(5));
+                assertThat(results).hasSize(400);
+                if (results.contains(FetchResult.NOT_FOUND)) {
+                    denyingSeeds.add(seed);
+                }
+            }
+        }
+        assertThat(denyingSeeds).isEmpty();
     }
 
     @Test
