@@ -82,6 +82,12 @@ class NodeCommandsTest {
     }
 
     @Test
+    void pathArgumentWithUndecodableBytesIsRefused() {
+        runCommand("put", "a\uFFFD").assertFailure(2, "UTF-8");
+        runCommand("get", "link", "-o", "a\uFFFD").assertFailure(2, "UTF-8");
+    }
+
+    @Test
     void badUsageExitsWithTwo() {
         runCommand("nodee").assertFailure(2, "did you mean 'node'");
         runCommand("network").assertFailure(2, "subcommand");
