@@ -108,3 +108,12 @@ The configuration and an invite were rewritten with other line ends, encodings, 
 
 After the limits and the wire format changed, five targets ran again without a finding: `Message` (65 million executions),
 `TunnelMessage` (84 million), `Stream` (18 million), `Datagram` (47 million) and `Request` (0.7 million).
+
+## Directories as a reader receives them
+
+Reading the client showed an `IndexOutOfBoundsException` for a page table beyond its content. `Directory` could not find it, because it
+reads back only what the publisher's validation accepts. The new target `Download` inserts its input unvalidated, then lists and downloads it.
+After 13,193 executions it found that the node listed such a directory as empty while the client refused it. Both now share one check.
+
+At 16e07b7 all 16 targets then ran for 10 minutes each without a finding. `Download` writes files through a real server, and made only 114,717
+executions. The others made 0.5 to 153 million.

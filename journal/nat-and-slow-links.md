@@ -70,6 +70,28 @@ reader with seconds of requests in flight does not notice.
 The second real run had twice the load of single chunks. Its 324 s belong to a reachable volunteer, which meanwhile pulled 19 MB of repairs and
 sent 126 kB/s, most of it as a relay. Pausing that work while a node reads would show its neighbors when it reads, so it continues.
 
+In three later runs, 9 of 11 real readers met the goal, and 8 of 9 simulated ones. The real misses received 386 and 398 MB. The
+simulated one, of 332 s, was not traced.
+
+### What the budget costs
+
+`bin/benchmark` alternated 30cc868 and a build with the budget, three times each, on 100 processes on `reference`. The builds differ in
+other changes too, the size test among them for `steady`, so the budget is the suspected cause and not a proven one.
+
+| Measure | 30cc868 | With the budget |
+|---|---|---|
+| Document at 22 times the peak load: p50; p99 | 2.46 s; 4.28 s | 2.60 s; 4.49 s |
+| The same, p99 of each run | 4.86, 4.28, 4.22 s | 4.32, 4.65, 4.15 s |
+| Chunk p99 at that load | 0.69 s | 0.75 s |
+| Slowest document in the crash minute | 14.6, 5.5, 9.1 s | 6.1, 7.0, 7.7 s |
+| Video at the peak load | 37.8, 42.2, 40.1 s | 42.5, 54.3, 43.2 s |
+| Publishing 300 MB | 176, 165, 153 s | 161, 161, 162 s |
+| 40,000 simulated nodes at the peak load: document p99; video p50 (earlier: 30ae880, 5 seeds; later: 1 seed) | 2.56 s; 32 s | 2.59 s; 31 s |
+
+I had expected fast videos to gain 4 to 8% too, and on real nodes they did not. At 22 times the peak load, busy links probably spend their
+budget on many short transfers. The next thing to try is a budget only toward peers with a slow advertised uplink, which would
+leave `reference` as it was.
+
 ### A void experiment
 
 To try settings quickly I restarted only the readers with a new build. Four settings gave the same 12 to 13 MB. Between the two

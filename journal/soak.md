@@ -56,3 +56,20 @@ out, because probes with `jcmd` appeared to inflate them. With them, the peak wa
 | Threads | 24 (27) | 24 (27) | 24 (27) | 24 (27) | 24 (26) | 24 (26) | 24 (26) |
 
 Memory rose by 8 MiB in the first 40 minutes and by under 1 MiB in the last 20. The early growth was not attributed.
+
+## Run D: the growth by mapping
+
+Commit ee19923 ran run C's load for 60 minutes on the same shared VM, at load averages of 15 to 210. All requests succeeded but two that lost their own
+node, and all 3,104 acknowledged items were read back. The figures are medians from `/proc/PID/smaps`, over the 100 to 88 processes that had not crashed yet.
+
+| Minute | 0 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| Resident MiB (maximum) | 116 (128) | 118 (128) | 119 (130) | 120 (131) | 122 (132) | 123 (135) | 123 (134) |
+| Of that, `malloc` | 20.8 | 21.4 | 21.5 | 22.4 | 23.3 | 24.1 | 24.1 |
+| Java heap | 18.6 | 19.0 | 19.2 | 19.4 | 19.4 | 19.5 | 19.6 |
+| Compiled code | 4.4 | 5.0 | 5.2 | 5.3 | 5.4 | 5.5 | 5.5 |
+| Other anonymous mappings | 29.8 | 30.1 | 30.4 | 30.6 | 31.0 | 31.2 | 31.2 |
+| Descriptors | 26 | 28 | 28 | 28 | 28 | 28 | 28 |
+| Threads | 24 | 24 | 24 | 24 | 24 | 24 | 24 |
+
+The largest share of the 8 MiB is native. It stopped growing only in the last 10 minutes, so a longer run must show that it is no leak.
