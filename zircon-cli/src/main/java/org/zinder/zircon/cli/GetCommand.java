@@ -21,6 +21,7 @@ final class GetCommand extends ReadCommand {
     @Option(
             names = {"-o", "--output"},
             paramLabel = "PATH",
+            converter = FileNameConverter.class,
             description = "The output path, an existing directory to save into, or '-' for stdout. Default: the"
                     + " published name in the working directory.")
     String output = ".";

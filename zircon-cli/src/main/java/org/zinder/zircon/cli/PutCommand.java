@@ -28,7 +28,11 @@ final class PutCommand extends TransferCommand {
     @Parameters(paramLabel = "PATH", description = "A file, a directory, or '-' for stdin.")
     Path path = Path.of("");
 
-    @Option(names = "--name", paramLabel = "NAME", description = "The name that readers see. Default: that of PATH.")
+    @Option(
+            names = "--name",
+            converter = FileNameConverter.class,
+            paramLabel = "NAME",
+            description = "The name that readers see. Default: that of PATH.")
     @Nullable
     String name;
 

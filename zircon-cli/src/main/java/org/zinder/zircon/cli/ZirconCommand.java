@@ -56,16 +56,8 @@ public final class ZirconCommand {
                 .setExecutionExceptionHandler(errorHandler)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .registerConverter(Path.class, ZirconCommand::parsePath)
+                .registerConverter(Path.class, argument -> Path.of(new FileNameConverter().convert(argument)))
                 .setUsageHelpWidth(100);
-    }
-
-    /** The JVM decodes each invalid byte of an argument as U+FFFD, which would name another file. */
-    private static Path parsePath(String argument) {
-        if (argument.contains("\uFFFD")) {
-            throw new CommandLine.TypeConversionException("the path is not valid UTF-8 or contains U+FFFD; rename it");
-        }
-        return Path.of(argument);
     }
 
     /** In the order of the help text. */

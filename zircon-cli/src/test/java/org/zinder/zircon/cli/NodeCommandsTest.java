@@ -84,6 +84,7 @@ class NodeCommandsTest {
     @Test
     void pathArgumentWithUndecodableBytesIsRefused() {
         runCommand("put", "a\uFFFD").assertFailure(2, "UTF-8");
+        runCommand("put", "-", "--name", "a\uFFFD").assertFailure(2, "UTF-8");
         runCommand("get", "link", "-o", "a\uFFFD").assertFailure(2, "UTF-8");
     }
 
