@@ -212,6 +212,15 @@ answered late, at a load of up to 214.
 `verified-bytes`, `no-false-not-found`, `ack-after-k`, `defined-answer` and `available` held. All 2,235 acknowledged chunks
 had at least 12 copies at their acknowledgement. The checker's 15 tests passed, so it still detects the planted defects.
 
+### Run 9: five scenarios, after the fix of the false not-found
+
+The authors ran run 4's command at 6b39311 with the unchanged checker, on seed 179883419, at load averages of 11 to 71. Eight checks held, and all
+1,064 chunks and 56 files were read back.
+
+**`ack-after-k` reported one chunk with 11 copies.** Its 201 arrived 0.19 s after `wipe-fifth` had begun to kill nodes and delete their stores. At the
+end it had 12 holders: 11 that were not wiped, and one that was. So the checker probably counted after it had deleted the twelfth copy itself. That is
+not proven, and the checker is unchanged. It should wait for pending counts before it wipes, and that change needs an independent review.
+
 ## The check of the manual
 
 The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
@@ -284,6 +293,19 @@ This denial and both of the even splits came 6.6 to 6.8 s after the partition, j
 may deny a key after its first links have closed and before it has lost 40% of its ring neighbors. That cause is a guess
 from the timing.
 
+The simulator confirmed it. A closed link leaves the view, so the replicas that a coordinator had probed in vain stopped counting as silent, and the rest
+were a majority. `FetchTest` splits 20 nodes, and requests absent keys on a side of 8 or 10:
+
+| Counted as silent, beside probed nodes that did not answer | Splits with a denial |
+|---|---|
+| Nothing | 21 of 40 |
+| Neighbors lost in the last 30 s | 1 of 40 |
+| Those, and suspected neighbors of any color | 0 of 300, with sides of 4 too |
+
+With both, ten splits of 20 real processes (five even, five of 12 and 8) gave no 404, and 1,896 fetches of the other side's new keys got 503. The rule
+rests on observed silence, so it makes such a denial unlikely and does not exclude it. Under churn at 2,000 simulated nodes, all 3,073 fetches of absent keys
+still got not-found (`hot-absent-key --duration 12m`, seed 1).
+
 ### A path argument that is not UTF-8
 
     echo intended > $'f\xff'; echo other > $'f\xef\xbf\xbd'
@@ -292,3 +314,5 @@ from the timing.
 
 Invalid bytes in an argument become U+FFFD, so the command uses another path. A directory behaves the same. If that other
 path does not exist, `put` exits with 2 and "no such file or directory".
+
+Since 17fbf3a such an argument is refused.
