@@ -28,6 +28,9 @@ public interface Link {
 
     void setListener(Listener listener);
 
+    /** A link to a slow peer limits its redundancy, to save the peer's downlink. Initially the peer is not slow. */
+    void setRemoteSlow(boolean isSlow);
+
     /** Queues {@code message}. Returns false, and drops it, if the link is closed or the queue of its class is full. */
     boolean send(Message message, TrafficClass trafficClass);
 

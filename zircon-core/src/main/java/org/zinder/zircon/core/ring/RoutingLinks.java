@@ -14,6 +14,7 @@ import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.link.RoutingTable;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
@@ -35,9 +36,6 @@ final class RoutingLinks {
 
     private static final int RACED_CANDIDATE_COUNT = 3;
     private static final int RING_REACH_NODES = Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
-
-    /** A slower node opens every third band only, since others avoid routing through it anyway. */
-    private static final int MIN_FULL_UPLINK_BYTES_PER_SECOND = 400_000;
 
     /** Further inbound routing links are closed. They never displace a link that this node opened. */
     private static final int MAX_INBOUND_COUNT = 80;
@@ -142,7 +140,8 @@ final class RoutingLinks {
     private int findEmptyBand() {
         double octaveCount = Math.log(networkSize.getAsInt() / (2.0 * RING_REACH_NODES)) / Math.log(2);
         int bandCount = Math.min(MAX_BAND_COUNT, (int) Math.ceil(octaveCount * BANDS_PER_OCTAVE));
-        int step = host.transport().getUplinkBytesPerSecond() < MIN_FULL_UPLINK_BYTES_PER_SECOND ? 3 : 1;
+        // A slow node opens every third band only, since others avoid routing through it anyway.
+        int step = Uplinks.isSlow(host.transport().getUplinkBytesPerSecond()) ? 3 : 1;
         for (int band = 0; band < bandCount && peers.isOnRing(); band += step) {
             if (peersByBand[band] == null && !attemptedBands.get(band)) {
                 return band;

@@ -48,6 +48,8 @@ public final class LinkFixture {
             new PeerTable(host, new Member(new NodeId(0, 0), Role.VOLUNTEER, Color.RED), new Events());
     public final Dialer dialer = new Dialer(host, peers, new Counters(), _ -> {});
 
+    final Map<InetSocketAddress, Boolean> isSlowByAddress = new HashMap<>();
+
     private final Map<InetSocketAddress, Member> membersByAddress = new HashMap<>();
     private Consumer<Peer> peerListener = _ -> {};
     private Duration lag = Duration.ZERO;
@@ -168,6 +170,11 @@ public final class LinkFixture {
             PeerStatus status = new PeerStatus(
                     1, Interest.ROUTING, Reachability.DIRECT, createAddress(0), UPLINK_BYTES_PER_SECOND, 0, 0);
             scheduler.schedule(ROUND_TRIP, () -> listener.onMessage(status));
+        }
+
+        @Override
+        public void setRemoteSlow(boolean isSlow) {
+            isSlowByAddress.put(address, isSlow);
         }
 
         @Override

@@ -5,7 +5,8 @@ import org.zinder.zircon.core.support.TokenBucket;
 
 /**
  * Decides how much parity one link sends. Parity saves a round trip and costs bandwidth, so it shortens a short transfer
- * and lengthens a sustained one. The simulator applies the same policy.
+ * and lengthens one that fills the receiver's downlink. So a link to a slow peer has a budget. The simulator applies the
+ * same policy.
  */
 public final class ParityPolicy {
     /** Half a chunk. Used while the uplink has room, which includes the last chunks of a file. */
@@ -23,6 +24,7 @@ public final class ParityPolicy {
     static final int BYTES_PER_SECOND = 3_000;
 
     private final TokenBucket budget;
+    private boolean isLimited;
 
     public ParityPolicy(LongSupplier nanoClock) {
         this.budget = new TokenBucket(nanoClock, BURST_BYTES, BYTES_PER_SECOND);
@@ -33,11 +35,17 @@ public final class ParityPolicy {
         return backlogBytes > MAX_SHORT_GROUP_BACKLOG_BYTES ? LONG_GROUP_SIZE : SHORT_GROUP_SIZE;
     }
 
+    public void setLimited(boolean newIsLimited) {
+        isLimited = newIsLimited;
+    }
+
     public boolean hasBudget() {
-        return budget.getTokens() > 0;
+        return !isLimited || budget.getTokens() > 0;
     }
 
     public void recordParity(int sizeBytes) {
-        budget.consume(sizeBytes);
+        if (isLimited) {
+            budget.consume(sizeBytes);
+        }
     }
 }

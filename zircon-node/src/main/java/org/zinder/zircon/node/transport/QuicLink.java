@@ -120,6 +120,11 @@ final class QuicLink implements Link {
     }
 
     @Override
+    public void setRemoteSlow(boolean isSlow) {
+        parityPolicy.setLimited(isSlow);
+    }
+
+    @Override
     public boolean send(Message message, TrafficClass trafficClass) {
         int sizeBytes = MessageCodec.getEncodedSize(message);
         if (!isOpen() || sizeBytes > MessageCodec.MAX_MESSAGE_BYTES) {

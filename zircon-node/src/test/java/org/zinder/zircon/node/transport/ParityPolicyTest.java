@@ -22,6 +22,7 @@ class ParityPolicyTest {
     void spentBudgetRecoversAtItsRate() {
         AtomicLong clockNanos = new AtomicLong();
         ParityPolicy policy = new ParityPolicy(clockNanos::get);
+        policy.setLimited(true);
         policy.recordParity(ParityPolicy.BURST_BYTES + 2 * ParityPolicy.BYTES_PER_SECOND);
 
         clockNanos.set(TimeUnit.SECONDS.toNanos(1));
@@ -31,28 +32,40 @@ class ParityPolicyTest {
     }
 
     @Test
-    void sustainedTransferSendsTheBurstOfParityAndThenOnlyItsRate() throws Exception {
+    void sustainedTransferToSlowPeerSendsTheBurstOfParityAndThenOnlyItsRate() throws Exception {
+        long startNanos = System.nanoTime();
+        long parityBytes = measureParityBytes(true);
+
+        long refillSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + 2;
+        assertThat(parityBytes)
+                .isBetween(
+                        ParityPolicy.BURST_BYTES / 2L,
+                        ParityPolicy.BURST_BYTES + refillSeconds * ParityPolicy.BYTES_PER_SECOND);
+    }
+
+    @Test
+    void sustainedTransferToFastPeerKeepsItsParity() throws Exception {
+        assertThat(measureParityBytes(false)).isGreaterThan(ParityPolicy.BURST_BYTES * 3L / 2);
+    }
+
+    /** Sends 400 chunks on one link. */
+    private static long measureParityBytes(boolean isRemoteSlow) throws Exception {
         AtomicLong parityBytes = new AtomicLong();
         DatagramFilter counter = new DatagramFilter(datagram -> {
             parityBytes.addAndGet(ParityGroup.isParity(datagram) ? datagram.readableBytes() : 0);
             return true;
         });
         try (TestNetwork network = new TestNetwork()) {
-            long startNanos = System.nanoTime();
             Node receiver = network.startNode(counter);
             LinkEnd local = network.connect(network.startNode(new InboundDelay()), receiver);
             LinkEnd remote = take(receiver.accepted());
+            network.run(() -> local.link.setRemoteSlow(isRemoteSlow));
             List<Message> batch = Collections.nCopies(20, createFrame(1, 32_768));
             for (int round = 0; round < 20; round++) {
                 network.send(local, TrafficClass.FETCH, batch);
                 assertThat(remote.takeMessages(batch.size())).isEqualTo(batch);
             }
-
-            long refillSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + 2;
-            assertThat(parityBytes.get())
-                    .isBetween(
-                            ParityPolicy.BURST_BYTES / 2L,
-                            ParityPolicy.BURST_BYTES + refillSeconds * ParityPolicy.BYTES_PER_SECOND);
+            return parityBytes.get();
         }
     }
 

@@ -149,6 +149,11 @@ public final class HostTap {
         }
 
         @Override
+        public void setRemoteSlow(boolean isSlow) {
+            delegate.setRemoteSlow(isSlow);
+        }
+
+        @Override
         public void close() {
             openLinks.remove(this);
             delegate.close();

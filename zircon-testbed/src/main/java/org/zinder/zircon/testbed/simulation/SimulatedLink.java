@@ -65,6 +65,8 @@ final class SimulatedLink implements Link {
     /** Messages that arrived before the handshake finished or during a partition, and will be retransmitted. */
     private @Nullable List<Delivery> heldDeliveries;
 
+    private boolean isRemoteSlow;
+
     /** Created with the first chunk, which most links never carry. */
     private @Nullable ParityPolicy parityPolicy;
 
@@ -104,6 +106,11 @@ final class SimulatedLink implements Link {
     @Override
     public long getRoundTripNanos() {
         return roundTripNanos + ROUND_TRIP_BIAS_NANOS + 1000L * smoothedCoreWaitMicros;
+    }
+
+    @Override
+    public void setRemoteSlow(boolean isSlow) {
+        isRemoteSlow = isSlow;
     }
 
     @Override
@@ -199,6 +206,7 @@ final class SimulatedLink implements Link {
         if (parityPolicy == null) {
             parityPolicy = new ParityPolicy(process::getNanoTime);
         }
+        parityPolicy.setLimited(isRemoteSlow);
         if (!parityPolicy.hasBudget()) {
             return PacketModel.NO_PARITY;
         }

@@ -1,0 +1,22 @@
+package org.zinder.zircon.core.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.model.Color;
+
+class PeerTest {
+    @Test
+    void linkFollowsTheAdvertisedUplink() {
+        LinkFixture fixture = new LinkFixture();
+        Peer peer = fixture.connect(fixture.addRemoteNode(Color.RED));
+        assertThat(fixture.isSlowByAddress).containsEntry(peer.getRemoteAddress(), false);
+
+        peer.onMessage(
+                new PeerStatus(1, Interest.ROUTING, Reachability.DIRECT, LinkFixture.createAddress(0), 187_500, 0, 0));
+        assertThat(fixture.isSlowByAddress).containsEntry(peer.getRemoteAddress(), true);
+    }
+}
