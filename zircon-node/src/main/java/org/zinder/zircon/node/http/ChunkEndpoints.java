@@ -22,10 +22,10 @@ final class ChunkEndpoints {
     /** Keeps the promised 5 s even when the node's thread is stalled. */
     private static final Duration FETCH_TIMEOUT = Duration.ofMillis(4_700);
 
-    /** A process that has just started on a busy host can need over 2 s to read a request and write its response. */
-    private static final Duration STARTUP_FETCH_TIMEOUT = Duration.ofSeconds(2);
+    /** A process that has just started or resumed on a busy host can need over 2 s to read and answer a request. */
+    private static final Duration WARM_UP_FETCH_TIMEOUT = Duration.ofSeconds(2);
 
-    private static final Duration STARTUP_DURATION = Duration.ofSeconds(15);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(15);
     private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(60);
 
     private final ChunkNetwork network;
@@ -43,12 +43,13 @@ final class ChunkEndpoints {
     /** {@code GET /v1/chunks/{key}}. */
     void getChunk(Exchange exchange, String hexKey) throws IOException, InterruptedException {
         long startNanos = nanoClock.getAsLong();
-        boolean starting = startNanos - createdAtNanos < STARTUP_DURATION.toNanos();
+        boolean isWarmingUp =
+                startNanos - createdAtNanos < WARM_UP_DURATION.toNanos() || network.wasPausedWithin(WARM_UP_DURATION);
         Future<FetchResult> fetch = network.getSharedSession().fetch(parseKey(hexKey), Urgency.INTERACTIVE);
         // Encoded before the wait, because the first use of the JSON mapper takes longer than the timeout leaves.
         Problem retryLater = Problem.retryLater("the chunk could not be fetched; retry later");
         Duration timeout =
-                (starting ? STARTUP_FETCH_TIMEOUT : FETCH_TIMEOUT).minusNanos(nanoClock.getAsLong() - startNanos);
+                (isWarmingUp ? WARM_UP_FETCH_TIMEOUT : FETCH_TIMEOUT).minusNanos(nanoClock.getAsLong() - startNanos);
         switch (awaitResult(fetch, timeout, FetchResult.RETRY_LATER)) {
             case FetchResult.Found(Chunk chunk) ->
                 exchange.sendBytes(HttpResponseStatus.OK, "application/octet-stream", chunk.getBytes());

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.runtime;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.ChunkSession;
@@ -22,6 +24,7 @@ final class LocalChunkNetwork implements ChunkNetwork {
     private final Executor nodeThread;
     private final Supplier<ChunkSession> sessionFactory;
     private final boolean canInsert;
+    private final Predicate<Duration> pauseDetector;
     private final Session sharedSession;
 
     /** Bounded by the callers, each of which limits its requests in flight. */
@@ -34,10 +37,12 @@ final class LocalChunkNetwork implements ChunkNetwork {
             Executor nodeThread,
             Supplier<ChunkSession> sessionFactory,
             Supplier<ChunkSession> sharedSessionSupplier,
-            boolean canInsert) {
+            boolean canInsert,
+            Predicate<Duration> pauseDetector) {
         this.nodeThread = nodeThread;
         this.sessionFactory = sessionFactory;
         this.canInsert = canInsert;
+        this.pauseDetector = pauseDetector;
         this.sharedSession = new LocalSession(sharedSessionSupplier) {
             @Override
             public void close() {}
@@ -57,6 +62,11 @@ final class LocalChunkNetwork implements ChunkNetwork {
     @Override
     public boolean canInsert() {
         return canInsert;
+    }
+
+    @Override
+    public boolean wasPausedWithin(Duration period) {
+        return pauseDetector.test(period);
     }
 
     void stop() {

@@ -69,8 +69,12 @@ public final class ZirconNode implements AutoCloseable {
         NodeSettings settings = new NodeSettings(invite.getMember(), invite.getSeeds(), invite.getReplicaCount())
                 .withPathCacheBytes(config.pathCacheBytes());
         protocol = loop.callAndWait(() -> new ProtocolNode(hooks.hostWrapper().apply(host), settings));
-        chunkNetwork =
-                new LocalChunkNetwork(loop, protocol::openSession, protocol::getSharedSession, role == Role.PUBLISHER);
+        chunkNetwork = new LocalChunkNetwork(
+                loop,
+                protocol::openSession,
+                protocol::getSharedSession,
+                role == Role.PUBLISHER,
+                transport::wasPausedWithin);
 
         ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), directory.getApiToken()));
         resources.push(this::stopProtocol);

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.transfer;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.message.Answer;
@@ -17,6 +18,11 @@ public interface ChunkNetwork {
 
     /** Whether this node's invite permits inserts. */
     boolean canInsert();
+
+    /** Whether the node resumed from a pause of seconds within the last {@code period}. */
+    default boolean wasPausedWithin(Duration period) {
+        return false;
+    }
 
     /** See {@link ChunkSession}. Futures complete on the node's thread, so dependent stages must not block. */
     interface Session extends AutoCloseable {

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.transport;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.zinder.zircon.core.host.Link;
 
 /** Sends the keepalives of all links from one timer, closes silent links, and detects that this process was stopped. */
@@ -19,7 +20,8 @@ final class LivenessMonitor {
     private static final double LAG_DECAY_PER_SWEEP = 0.8;
 
     private final LinkTable links;
-    private long sweepNanos;
+    private volatile long sweepNanos;
+    private volatile OptionalLong resumeNanos = OptionalLong.empty();
     private long sweepWallMillis;
     private long eventLoopLagNanos;
 
@@ -34,14 +36,23 @@ final class LivenessMonitor {
         return eventLoopLagNanos;
     }
 
+    /** Thread-safe. A pause counts at once, because another thread may resume before the next sweep runs. */
+    boolean wasPausedWithin(Duration period, long nowNanos) {
+        return nowNanos - sweepNanos > MAX_SWEEP_GAP.toNanos()
+                || resumeNanos.stream().anyMatch(nanos -> nowNanos - nanos < period.toNanos());
+    }
+
     /**
      * The monotonic clock stops while a machine is suspended, so only the wall clock shows a suspension. Since it may
      * also be wrong, a step in it closes no link and only triggers probes.
      */
     void sweep(long nowNanos, long wallMillis) {
         long gapNanos = nowNanos - sweepNanos;
-        boolean wasStopped =
-                gapNanos > MAX_SWEEP_GAP.toNanos() || wallMillis - sweepWallMillis > MAX_SWEEP_GAP.toMillis();
+        boolean wasPaused = gapNanos > MAX_SWEEP_GAP.toNanos();
+        boolean wasStopped = wasPaused || wallMillis - sweepWallMillis > MAX_SWEEP_GAP.toMillis();
+        if (wasPaused) {
+            resumeNanos = OptionalLong.of(nowNanos);
+        }
         sweepNanos = nowNanos;
         sweepWallMillis = wallMillis;
         long lagNanos = Math.min(gapNanos - SWEEP_INTERVAL.toNanos(), SWEEP_INTERVAL.toNanos());

@@ -135,6 +135,11 @@ public final class QuicTransport implements Transport, AutoCloseable {
         return linkContext.monitor().getEventLoopLagNanos();
     }
 
+    /** Whether the event loop resumed from a pause of seconds within the last {@code period}. Thread-safe. */
+    public boolean wasPausedWithin(Duration period) {
+        return linkContext.monitor().wasPausedWithin(period, System.nanoTime());
+    }
+
     @Override
     public void listen(Consumer<Link> acceptor) {
         router.setAcceptor(acceptor);
@@ -173,7 +178,6 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     private QuicTransport start() {
-
         startTimer(LivenessMonitor.SWEEP_INTERVAL, () -> {
             linkContext.monitor().sweep(System.nanoTime(), System.currentTimeMillis());
             linkContext.estimator().sendTrainIfDue(links, System.nanoTime());

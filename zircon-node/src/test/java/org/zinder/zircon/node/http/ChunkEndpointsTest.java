@@ -77,9 +77,15 @@ class ChunkEndpointsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0, 2000", "14999, 0, 2000", "15000, 0, 4700", "15000, 300, 4400"})
-    void fetchTimeoutDependsOnTheUptimeAndIncludesTheSubmission(
-            long uptimeMillis, long submissionMillis, long expectedTimeoutMillis) throws Exception {
+    @CsvSource({
+        "0, false, 0, 2000",
+        "14999, false, 0, 2000",
+        "15000, false, 0, 4700",
+        "15000, false, 300, 4400",
+        "15000, true, 0, 2000"
+    })
+    void fetchTimeoutDependsOnTheUptimeAndPausesAndIncludesTheSubmission(
+            long uptimeMillis, boolean wasPaused, long submissionMillis, long expectedTimeoutMillis) throws Exception {
         var clockMillis = new AtomicLong();
         var endpoints = new ChunkEndpoints(server.network, () -> TimeUnit.MILLISECONDS.toNanos(clockMillis.get()));
         var fetch = new ExpiringFetch();
@@ -88,6 +94,7 @@ class ChunkEndpointsTest {
             return fetch;
         });
         clockMillis.set(uptimeMillis);
+        server.network.setRecentlyPaused(wasPaused);
 
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         try (var listener = HttpListener.bind(address, exchange -> endpoints.getChunk(exchange, "ab".repeat(32)));

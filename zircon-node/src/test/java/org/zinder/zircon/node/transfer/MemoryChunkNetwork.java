@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.transfer;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -27,6 +28,7 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
     private volatile CompletableFuture<Boolean> refusal = CompletableFuture.completedFuture(false);
     private volatile boolean available = true;
     private volatile boolean publisher = true;
+    private volatile boolean recentlyPaused;
 
     /** While false, every request is answered with retry-later. */
     public void setAvailable(boolean available) {
@@ -35,6 +37,15 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
 
     public void setPublisher(boolean publisher) {
         this.publisher = publisher;
+    }
+
+    public void setRecentlyPaused(boolean recentlyPaused) {
+        this.recentlyPaused = recentlyPaused;
+    }
+
+    @Override
+    public boolean wasPausedWithin(Duration period) {
+        return recentlyPaused;
     }
 
     /** Refuses all inserts after the next {@code count}. */

@@ -23,6 +23,21 @@ class LivenessMonitorTest {
         assertThat(monitor.getEventLoopLagNanos()).isLessThanOrEqualTo(Transport.OVERLOAD_LAG.toNanos());
     }
 
+    @Test
+    void pauseIsReportedBeforeTheNextSweepAndUntilThePeriodEnds() {
+        Duration period = LivenessMonitor.SWEEP_INTERVAL.multipliedBy(2);
+        sweepWithLag(Duration.ofSeconds(2));
+        assertThat(monitor.wasPausedWithin(period, elapsed.toNanos())).isFalse();
+        assertThat(monitor.wasPausedWithin(period, elapsed.plusSeconds(4).toNanos()))
+                .isTrue();
+
+        sweepWithLag(Duration.ofSeconds(4));
+        sweepWithLag(Duration.ZERO);
+        assertThat(monitor.wasPausedWithin(period, elapsed.toNanos())).isTrue();
+        sweepWithLag(Duration.ZERO);
+        assertThat(monitor.wasPausedWithin(period, elapsed.toNanos())).isFalse();
+    }
+
     private void sweepWithLag(Duration lag) {
         elapsed = elapsed.plus(LivenessMonitor.SWEEP_INTERVAL).plus(lag);
         monitor.sweep(elapsed.toNanos(), elapsed.toMillis());
