@@ -50,7 +50,10 @@ final class FaultDriver {
                 });
             case PAUSE_FIFTH -> recordOutage(OutageKind.PAUSED, fifth, () -> pauseNodes(fifth));
             case PARTITION_FIFTH -> recordOutage(OutageKind.CUT_OFF, fifth, () -> partitionNodes(fifth));
-            case WIPE_FIFTH -> recordOutage(OutageKind.DOWN, fifth, () -> cluster.restart(fifth, true));
+            case WIPE_FIFTH -> {
+                workload.prepareWipe(fifth);
+                recordOutage(OutageKind.DOWN, fifth, () -> cluster.restart(fifth, true));
+            }
             case RESTART_ALL -> {
                 workload.insertChunk();
                 recordOutage(OutageKind.DOWN, nodes, () -> {

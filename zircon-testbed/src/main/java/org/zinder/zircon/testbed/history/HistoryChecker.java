@@ -120,6 +120,16 @@ public final class HistoryChecker {
         if (timeline.selectEvents(Event.TraceScan.class).noneMatch(scan -> scan.sourceCount() > 0)) {
             gaps.add("no log or metrics were searched");
         }
+        if (!hasFinalScan()) {
+            gaps.add("the run was interrupted before its last search for traces");
+        }
         return gaps.build();
+    }
+
+    private boolean hasFinalScan() {
+        return timeline.selectEvents(Event.class)
+                .dropWhile(event ->
+                        !(event instanceof Event.Phase(String name, long _) && name.equals(Event.Phase.READ_BACK)))
+                .anyMatch(Event.TraceScan.class::isInstance);
     }
 }

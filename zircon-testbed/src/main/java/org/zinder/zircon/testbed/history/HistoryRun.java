@@ -22,9 +22,10 @@ public final class HistoryRun {
             throws IOException, InterruptedException {
         validateCluster(cluster.readState(), settings);
         try (History history = new History(historyFile);
-                RecordingClient client = new RecordingClient(history, apiUrlResolver)) {
+                RecordingClient client = new RecordingClient(history, apiUrlResolver);
+                CopyCounter copyCounter = new CopyCounter()) {
             history.append(new Event.Header(History.VERSION, settings.seed(), settings.replicaCount()));
-            Workload workload = new Workload(cluster, history, client, settings);
+            Workload workload = new Workload(cluster, history, client, copyCounter, settings);
             FaultDriver driver = new FaultDriver(cluster, history, workload, settings, progress);
             driver.startPhase("steady");
             workload.start();

@@ -28,6 +28,7 @@ final class Workload {
     private final Cluster cluster;
     private final History history;
     private final RecordingClient client;
+    private final CopyCounter copyCounter;
     private final RunSettings settings;
     private final Random random;
     private final TraceScanner traceScanner = new TraceScanner();
@@ -38,10 +39,12 @@ final class Workload {
     private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<List<ClusterNode>> nodes;
 
-    Workload(Cluster cluster, History history, RecordingClient client, RunSettings settings) throws IOException {
+    Workload(Cluster cluster, History history, RecordingClient client, CopyCounter copyCounter, RunSettings settings)
+            throws IOException {
         this.cluster = cluster;
         this.history = history;
         this.client = client;
+        this.copyCounter = copyCounter;
         this.settings = settings;
         random = new Random(settings.seed());
         nodes = new AtomicReference<>(cluster.readState().nodes());
@@ -69,6 +72,12 @@ final class Workload {
     /** Inserts a chunk and returns as soon as it is acknowledged or refused. */
     void insertChunk() throws IOException, InterruptedException {
         insertChunk(createChunk());
+    }
+
+    /** Call this before the nodes' stores are deleted. */
+    void prepareWipe(List<Integer> indexes) throws IOException {
+        copyCounter.retainStores(
+                indexes.stream().map(cluster.readState()::getNode).toList());
     }
 
     void scanForTraces() throws IOException, InterruptedException {
@@ -123,7 +132,7 @@ final class Workload {
         if (node.isEmpty() || client.insert(node.get(), chunk).isEmpty()) {
             return false;
         }
-        int copyCount = CopyCounter.countCopies(nodes.get(), chunk, settings.replicaCount());
+        int copyCount = copyCounter.countCopies(nodes.get(), chunk, settings.replicaCount());
         history.append(new Event.CopiesAtAcknowledgement(chunk.name(), copyCount));
         unacknowledgedChunks.remove(chunk);
         savedChunks.add(chunk);

@@ -111,6 +111,13 @@ class HistoryCheckerTest {
         assertThat(HistoryChecker.findViolations(events.subList(0, 2))).containsOnlyKeys(Promise.COMPLETE_RUN);
     }
 
+    @Test
+    void rejectsRunThatEndsBeforeItsFinalScan() {
+        events.add(2, events.removeLast());
+
+        assertThat(HistoryChecker.findViolations(events)).containsOnlyKeys(Promise.COMPLETE_RUN);
+    }
+
     private Set<Promise> checkWith(Event event) {
         List<Event> extended = new ArrayList<>(events);
         extended.add(event);

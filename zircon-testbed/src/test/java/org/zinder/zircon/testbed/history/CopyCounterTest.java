@@ -1,0 +1,67 @@
+package org.zinder.zircon.testbed.history;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.testbed.cluster.ClusterNode;
+
+class CopyCounterTest {
+    private static final Item CHUNK = Item.createChunk(1);
+
+    @AutoClose
+    private final CopyCounter counter = new CopyCounter();
+
+    private final ClusterNode keptNode;
+    private final ClusterNode wipedNode;
+    private final List<ClusterNode> nodes;
+
+    CopyCounterTest(@TempDir Path directory) {
+        keptNode = createNode(0, directory);
+        wipedNode = createNode(1, directory);
+        nodes = List.of(keptNode, wipedNode);
+    }
+
+    @Test
+    void copyStoredJustBeforeWipeCountsAtAcknowledgementButNotAtEnd() throws IOException {
+        appendSlot(keptNode, CHUNK);
+        appendSlot(wipedNode, Item.createChunk(2));
+        counter.retainStores(List.of(wipedNode));
+        assertThat(counter.countCopies(nodes, CHUNK, 2)).isEqualTo(1);
+
+        appendSlot(wipedNode, CHUNK);
+        Files.delete(SlotFile.getPath(wipedNode));
+
+        assertThat(counter.countCopies(nodes, CHUNK, 2)).isEqualTo(2);
+        assertThat(CopyCounter.countAllCopies(nodes)).containsEntry(CHUNK.id(), 1);
+    }
+
+    @Test
+    void nodeCountsOnceForItsOldAndNewStore() throws IOException {
+        appendSlot(wipedNode, CHUNK);
+        counter.retainStores(List.of(wipedNode));
+        Files.delete(SlotFile.getPath(wipedNode));
+        appendSlot(wipedNode, CHUNK);
+
+        assertThat(counter.countCopies(nodes, CHUNK, 2)).isEqualTo(1);
+    }
+
+    private static ClusterNode createNode(int index, Path directory) {
+        String dataDirectory = directory.resolve(Integer.toString(index)).toString();
+        return new ClusterNode(index, 0, dataDirectory, "", "", "", "", "", 0, false, false);
+    }
+
+    private static void appendSlot(ClusterNode node, Item chunk) throws IOException {
+        Path file = SlotFile.getPath(node);
+        Files.createDirectories(file.getParent());
+        Files.write(file, new byte[SlotFile.SLOT_HEADER_BYTES], CREATE, APPEND);
+        Files.write(file, chunk.generateContent(), APPEND);
+    }
+}
