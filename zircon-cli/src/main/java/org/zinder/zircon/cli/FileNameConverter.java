@@ -7,9 +7,13 @@ import picocli.CommandLine.TypeConversionException;
 final class FileNameConverter implements ITypeConverter<String> {
     @Override
     public String convert(String argument) {
-        if (argument.contains("\uFFFD")) {
+        if (!isDecodable(argument)) {
             throw new TypeConversionException("the name is not valid UTF-8 or contains U+FFFD; rename it");
         }
         return argument;
+    }
+
+    static boolean isDecodable(String name) {
+        return !name.contains("\uFFFD");
     }
 }

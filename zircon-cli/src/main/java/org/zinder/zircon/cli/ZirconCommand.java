@@ -9,6 +9,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The root command. */
@@ -54,10 +57,21 @@ public final class ZirconCommand {
         ErrorHandler errorHandler = new ErrorHandler();
         return root.setParameterExceptionHandler(errorHandler)
                 .setExecutionExceptionHandler(errorHandler)
+                .setExecutionStrategy(ZirconCommand::executeCommand)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Path.class, argument -> Path.of(new FileNameConverter().convert(argument)))
                 .setUsageHelpWidth(100);
+    }
+
+    /** The JVM resolves relative paths against the decoded name of the working directory. */
+    private static int executeCommand(ParseResult command) {
+        if (!FileNameConverter.isDecodable(System.getProperty("user.dir"))) {
+            throw new ParameterException(
+                    command.commandSpec().commandLine(),
+                    "the path of the working directory is not valid UTF-8 or contains U+FFFD; rename it");
+        }
+        return new RunLast().execute(command);
     }
 
     /** In the order of the help text. */

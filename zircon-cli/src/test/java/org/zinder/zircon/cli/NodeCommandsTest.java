@@ -89,6 +89,16 @@ class NodeCommandsTest {
     }
 
     @Test
+    void workingDirectoryWithUndecodableBytesIsRefused() {
+        String workingDirectory = System.setProperty("user.dir", "/a\uFFFD");
+        try {
+            runCommand("put", ".").assertFailure(2, "working directory");
+        } finally {
+            System.setProperty("user.dir", workingDirectory);
+        }
+    }
+
+    @Test
     void badUsageExitsWithTwo() {
         runCommand("nodee").assertFailure(2, "did you mean 'node'");
         runCommand("network").assertFailure(2, "subcommand");
