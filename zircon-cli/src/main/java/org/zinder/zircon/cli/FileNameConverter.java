@@ -1,19 +1,17 @@
 package org.zinder.zircon.cli;
 
+import org.zinder.zircon.node.config.SystemPaths;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Validates a path or file name. The JVM decodes each invalid byte of an argument as U+FFFD, which names another file. */
+/** Refuses a path or file name that the JVM could not decode. */
 final class FileNameConverter implements ITypeConverter<String> {
     @Override
     public String convert(String argument) {
-        if (!isDecodable(argument)) {
-            throw new TypeConversionException("the name is not valid UTF-8 or contains U+FFFD; rename it");
+        try {
+            return SystemPaths.requireDecodable(argument, "the name");
+        } catch (IllegalArgumentException exception) {
+            throw new TypeConversionException(exception.getMessage());
         }
-        return argument;
-    }
-
-    static boolean isDecodable(String name) {
-        return !name.contains("\uFFFD");
     }
 }

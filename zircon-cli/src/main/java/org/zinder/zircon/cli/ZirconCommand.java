@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import org.zinder.zircon.node.config.SystemPaths;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -66,10 +67,10 @@ public final class ZirconCommand {
 
     /** The JVM resolves relative paths against the decoded name of the working directory. */
     private static int executeCommand(ParseResult command) {
-        if (!FileNameConverter.isDecodable(System.getProperty("user.dir"))) {
-            throw new ParameterException(
-                    command.commandSpec().commandLine(),
-                    "the path of the working directory is not valid UTF-8 or contains U+FFFD; rename it");
+        try {
+            SystemPaths.requireDecodable(System.getProperty("user.dir"), "the path of the working directory");
+        } catch (IllegalArgumentException exception) {
+            throw new ParameterException(command.commandSpec().commandLine(), exception.getMessage());
         }
         return new RunLast().execute(command);
     }

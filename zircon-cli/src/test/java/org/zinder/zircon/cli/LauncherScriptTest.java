@@ -6,13 +6,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs {@code bin/zircon} in a minimal checkout, with scripts in place of {@code java} and {@code mvn}. */
 @Timeout(300)
@@ -23,6 +28,7 @@ class LauncherScriptTest {
     @TempDir
     Path directory;
 
+    private final Map<String, String> environment = new HashMap<>();
     private Path checkout;
     private Path buildLog;
 
@@ -84,6 +90,16 @@ class LauncherScriptTest {
         assertThat(process.waitFor()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @EnabledOnOs(OS.LINUX)
+    @CsvSource({"C, C, C.UTF-8", "xx_XX.UTF-8, C, C.UTF-8", "C.UTF-8, xx_XX.UTF-8, C.UTF-8", "C.UTF-8, C, ''"})
+    void replacesLocaleThatIsAsciiOrNotInstalled(String language, String timeLocale, String expectedOverride)
+            throws Exception {
+        environment.putAll(Map.of("LC_ALL", "", "LC_CTYPE", "", "LANG", language, "LC_TIME", timeLocale));
+
+        assertThat(runLauncher(checkout.resolve("bin/zircon"))).contains("LC_ALL=" + expectedOverride);
+    }
+
     private List<String> runLauncher(Path script) throws IOException, InterruptedException {
         Process process = startLauncher(script);
         List<String> output = process.inputReader().lines().toList();
@@ -97,6 +113,7 @@ class LauncherScriptTest {
         builder.environment().put("JAVA_HOME", directory.resolve("jdk-17").toString());
         builder.environment().put("PATH", directory.resolve("jdk-25/bin") + ":" + System.getenv("PATH"));
         builder.environment().put("ZIRCON_JAVA_OPTS", "-Xms1g -Xmx1g");
+        builder.environment().putAll(environment);
         return builder.start();
     }
 
@@ -104,7 +121,7 @@ class LauncherScriptTest {
         Path home = directory.resolve("jdk-" + version);
         writeFile(home.resolve("release"), "JAVA_VERSION=\"" + version + ".0.1\"\n");
         writeFile(home.resolve("bin/javac"), "");
-        writeFile(home.resolve("bin/java"), "#!/bin/sh\nprintf '%s\\n' 'java " + version + "' \"$@\"\n");
+        writeFile(home.resolve("bin/java"), "#!/bin/sh\nprintf '%s\\n' 'java " + version + "' LC_ALL=$LC_ALL \"$@\"\n");
     }
 
     private static Path writeFile(Path file, String text) throws IOException {

@@ -3,10 +3,10 @@ package org.zinder.zircon.node.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.node.config.SystemPaths;
 import org.zinder.zircon.node.transfer.TransferException;
 import org.zinder.zircon.node.transfer.UploadProgress;
 
@@ -25,9 +25,9 @@ public final class Uploader {
 
     /** {@code zircon-uploads} in the user's state directory, which is outside every node's data directory. */
     public static Path getDefaultStateDirectory() {
-        String stateHome = Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), "");
-        String home = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
-        return (stateHome.isEmpty() ? Path.of(home, ".local", "state") : Path.of(stateHome)).resolve("zircon-uploads");
+        return SystemPaths.findVariable("XDG_STATE_HOME")
+                .orElseGet(() -> SystemPaths.getHome().resolve(".local", "state"))
+                .resolve("zircon-uploads");
     }
 
     /** Publishes a stream, which cannot be resumed. */

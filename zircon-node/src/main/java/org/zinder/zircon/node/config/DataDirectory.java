@@ -12,26 +12,20 @@ import org.zinder.zircon.node.identity.Invite;
 public record DataDirectory(Path path) {
     /** {@code $ZIRCON_DATA_DIR}, else {@code zircon} in the platform's directory for application data. */
     public static Path getDefaultPath() {
-        return findPathVariable("ZIRCON_DATA_DIR")
+        return SystemPaths.findVariable("ZIRCON_DATA_DIR")
                 .orElseGet(() -> getApplicationDataPath().resolve("zircon"));
     }
 
     private static Path getApplicationDataPath() {
-        Path home = findPathVariable("HOME").orElseGet(() -> Path.of(System.getProperty("user.home")));
+        Path home = SystemPaths.getHome();
         String system = System.getProperty("os.name");
         if (system.startsWith("Windows")) {
-            return findPathVariable("LOCALAPPDATA").orElse(home);
+            return SystemPaths.findVariable("LOCALAPPDATA").orElse(home);
         }
         if (system.startsWith("Mac")) {
             return home.resolve("Library", "Application Support");
         }
-        return findPathVariable("XDG_DATA_HOME").orElse(home.resolve(".local", "share"));
-    }
-
-    private static Optional<Path> findPathVariable(String name) {
-        return Optional.ofNullable(System.getenv(name))
-                .filter(value -> !value.isEmpty())
-                .map(Path::of);
+        return SystemPaths.findVariable("XDG_DATA_HOME").orElse(home.resolve(".local", "share"));
     }
 
     /** Returns the API of the node that runs on this directory, or empty if none runs or it is still starting. */

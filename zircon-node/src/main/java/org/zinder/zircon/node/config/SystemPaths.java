@@ -1,0 +1,32 @@
+package org.zinder.zircon.node.config;
+
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Paths from the environment. The JVM decodes each invalid byte of such a path as U+FFFD, which names another file. */
+public final class SystemPaths {
+    private SystemPaths() {}
+
+    public static Path getHome() {
+        return findVariable("HOME").orElseGet(() -> Path.of(System.getProperty("user.home")));
+    }
+
+    /** Returns empty if the variable {@code name} is unset or empty. */
+    public static Optional<Path> findVariable(String name) {
+        return Optional.ofNullable(System.getenv(name))
+                .filter(value -> !value.isEmpty())
+                .map(value -> Path.of(requireDecodable(value, "$" + name)));
+    }
+
+    /**
+     * Returns {@code path}.
+     *
+     * @throws IllegalArgumentException if it may have had invalid bytes; the message begins with {@code description}
+     */
+    public static String requireDecodable(String path, String description) {
+        if (path.contains("\uFFFD")) {
+            throw new IllegalArgumentException(description + " is not valid UTF-8 or contains U+FFFD; rename it");
+        }
+        return path;
+    }
+}
