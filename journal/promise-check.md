@@ -4,7 +4,8 @@
 
 Tests by the author of a mechanism share its assumptions. The history checker was written from the requirements,
 the manual and the commands' help, without reading the core, the node, the simulator or the benchmark. Its rules are in
-`docs/history-checker.md`. They were fixed before the first run and have not changed.
+`docs/history-checker.md`. They were fixed before the first run. Two have changed since, before run 10: see
+[the review](#the-review-of-the-checkers-change).
 
 ## What is promised
 
@@ -23,10 +24,11 @@ the manual and the commands' help, without reading the core, the node, the simul
 | A node with an old or empty disk gives no wrong answer | requirements | all of the above, with requests at starting nodes |
 | Logs, metrics, status and `state.json` hold no key, link or file name | `architecture.md`, `data-directory.md` | `no-traces` |
 | `cluster add` and `restart` return when the nodes can fetch | `testbed.md` | `available` applies from that moment |
+| An interrupted run does not pass | `history-checker.md` | `complete-run` |
 | The k copies are in the key's neighborhood | requirements | Only indirectly: other nodes find them |
 
-The [check of the manual](#the-check-of-the-manual) and [its second run](#the-second-check-of-the-manual) cover further promises
-once, without load. No check covers these:
+The [first](#the-check-of-the-manual), [second](#the-second-check-of-the-manual) and [third](#the-third-check-of-the-manual) checks
+of the manual cover further promises once, without load. No check covers these:
 
 | Promise | Source | Why not |
 |---|---|---|
@@ -36,10 +38,10 @@ once, without load. No check covers these:
 | Per-source limits and shares, the native memory limit, delays under overload | `protocol.md`, `transport.md`, `architecture.md` | They need a flooding member or a node's internal state. |
 | Routing, repair traffic and a hot file at 40,000 nodes | requirements | 100 nodes cannot show them. |
 | The browser page, NAT traversal, UPnP, systemd, the release archive, expiry after hours | `reading.md`, `home-networks.md`, `volunteering.md` | Not run |
-| The HTTP API's limits on connections, file requests and tickets; a failing fsync | `http-api.md`, `chunk-store.md` | Not run |
 | The scrub's rate, its 30-day coverage and the pause between full passes | `storage.md` | They need hours, or gigabytes in each store. |
 | The size test against a liar, its peak's half-life, and an even split with 16 or more nodes on each side | `storage.md` | They need a lying member, hours, or a larger second cluster. |
-| 503 within 2 s in a node's first 15 s; the upload limit; the Java library | `http-api.md`, `home-networks.md`, `library.md` | Not run. The checker applies only the 5 s limit. |
+| The 2 s limit in a node's first 15 s | `http-api.md` | The tested node had no tunnel, and refused at once. The checker applies only the 5 s limit. |
+| The upload limit; the Java library beyond its example | `home-networks.md`, `library.md` | Not run |
 
 ## How a black box sees k copies
 
@@ -193,7 +195,7 @@ held. All 10,034 fetches at healthy nodes finished within 5 s, and all 1,057 chu
 
 The run was stopped after 21 minutes, because a second cluster had shown [a false not-found](#a-false-not-found). So
 `replace-all` and the read-back did not run, and **`durable` is unverified**: `history check` lists every item as not read
-back. It also prints "holds" for `complete-run` and `no-traces`, which says nothing about an interrupted run.
+back. At that commit it also printed "holds" for `complete-run` and `no-traces`, which said nothing about an interrupted run.
 
 | Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
 |---|---|---|---|---|
@@ -219,7 +221,52 @@ The authors ran run 4's command at 6b39311 with the unchanged checker, on seed 1
 
 **`ack-after-k` reported one chunk with 11 copies.** Its 201 arrived 0.19 s after `wipe-fifth` had begun to kill nodes and delete their stores. At the
 end it had 12 holders: 11 that were not wiped, and one that was. So the checker probably counted after it had deleted the twelfth copy itself. That is
-not proven, and the checker is unchanged. It should wait for pending counts before it wipes, and that change needs an independent review.
+not proven. Commit d5a7e16 changed the checker, as described next.
+
+### The review of the checker's change
+
+Since d5a7e16, the checker opens a node's slot file before it wipes the node, and the count at an acknowledgement includes that
+file. `complete-run` now fails on a history without the final search for traces. The reviewer did not write the change.
+**It was accepted: it cannot pass a 201 that came before 12 distinct nodes had the bytes.**
+
+| Question | Answer |
+|---|---|
+| Can a node count twice? | No. Holders are a set of node indexes. |
+| Can a late copy count? | The earlier file stops growing at the SIGKILL, so it affects only inserts that were in progress. Taking 100 file sizes takes 0.9 ms instead of 0.6 ms (medians of 400, in a microbenchmark). |
+| Can it hide a loss? | No. `durable` reads only the current files of running nodes. |
+| What passes that did not? | A copy that a node wrote just before its wipe, whether or not it confirmed it. `kill-fifth` always counted such a copy, and a black box cannot tell the two apart. |
+| Do the faults, the workload or the seeds change? | No. There is no new wait or random draw; 20 files are opened before the wipe. |
+| Would waiting for pending counts do? | No. A confirmation can precede the wipe and the 201 follow it. |
+| Are the planted defects detected? | Yes. The 18 tests of `HistoryRunTest`, `HistoryCheckerTest` and `CopyCounterTest` pass. |
+| What does it cost? | Each count holds one descriptor per node, and [many slow counts exhaust them](#an-overloaded-run). That fails `complete-run`, so it cannot hide a violation. |
+
+On 20 processes on loopback, with three wipes and `--insert-rate 15`, the earlier checker counted 10 copies for a 201 that arrived
+0.02 s into a wipe, and 12 or more for the other 717. The new one counted 12 or more for all 675, two of which arrived within
+0.03 s after a wipe began. This supports the explanation of run 9 and does not prove it.
+
+### Run 10: all scenarios at full length
+
+    bin/zircon cluster up --dir DIR --nodes 100 --profile reference --join-rate 2    # commit 43120a0
+    bin/zircon history run --dir DIR                                                 # drew seed 878569076
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 118 | 1,425 of 1,425 | 750 | 133 of 133 |
+| A fifth killed | 76 | 1,326 of 1,326 | 1,323 | 118 of 118 |
+| Their restart with old disks, and after | 50 | 1,812 of 1,812 | 724 | 165 of 165 |
+| A fifth paused, and after | 38 | 2,253 of 2,253 | 1,173 | 213 of 213 |
+| A fifth cut off for 10 minutes, and after | 70 | 11,637 of 11,637 | 1,544 | 1,063 of 1,063 |
+| A fifth restarted with empty disks, and after | 16 | 1,900 of 1,900 | 1,382 | 169 of 169 |
+| All killed and restarted, and after | 77 | 1,396 of 1,396 | 686 | 125 of 125 |
+| A tenth replaced each minute, ten times, and after | 28 | 14,036 of 14,036 | 1,235 | 1,279 of 1,279 |
+| Read-back | | 3,466 of 3,466 chunks, 177 of 177 files | 669 | |
+
+**All nine checks held**, in the only run at this commit. The slowest answer of a node that was not paused took 4.81 s. In the 15 s
+after SIGCONT, the slowest of 103 fetches took 2.64 s, at a load of 38, against 62 to 89 at the late answers of run 8.
+
+Every chunk had at least 12 copies at its acknowledgement and at the end. At the acknowledgement 3,423 of 3,466 had exactly 12, so
+the count is still tight. No 201 of an insert in progress arrived in the first 3 s of the wipe. The cut-off side served 1,320 of
+2,546 fetches. It refused 243 chunk inserts, and acknowledged 10 pending ones only after the partition healed.
 
 ## The check of the manual
 
@@ -316,3 +363,40 @@ Invalid bytes in an argument become U+FFFD, so the command uses another path. A 
 path does not exist, `put` exits with 2 and "no such file or directory".
 
 Since 17fbf3a such an argument is refused.
+
+## The third check of the manual
+
+The README, the changelog and the user pages of `docs/` were listed again at 43120a0, beside run 10. A script checked what had
+failed or changed, and some promises that no check had covered. It used 20 processes on loopback, with `--path-cache 0` and under
+`nice`, at loads of 11 to 64. **Three rows failed, none with wrong data**, and so did [an overloaded run](#an-overloaded-run).
+
+| Promise | Source | Method and result |
+|---|---|---|
+| No partition makes a saved chunk not-found; an even split denies nothing | `architecture.md`, `storage.md` | The [earlier test](#a-false-not-found), in 12 splits: five of 12 and 8, four even, two of 13 and 7, one of 11 and 9. There was no 404. All 2,704 fetches of the other side's new keys and all 5,294 of absent keys got 503. Of 2,642 fetches of older keys, 2,483 succeeded. |
+| For 15 s after a pause of over 3 s, a slow fetch gets 503 after 2 s | `http-api.md` | 11 pauses of 3.1 to 60 s, seven at cut-off nodes. All 1,602 fetches of the first 14.5 s ended within 2.03 s, and from 17 s a refusal took 4.6 s again. Connected nodes served all 291 saved keys of that period. A pause of 1 s changed nothing. The page said "within 2 s", which 9dc4325 corrected. |
+| An argument or a working directory that is not valid UTF-8 is refused | `CHANGELOG.md` | 25 of 25 cases exit with 2 and create nothing. Six paths through a symbolic link to such a name work. |
+| `ZIRCON_DATA_DIR` is the default of `--data-dir` | `cli.md` | **Broken.** With invalid bytes in it or in `XDG_DATA_HOME`, a node used another directory, with U+FFFD. 9dc4325 refuses both, and `XDG_STATE_HOME`. |
+| Names may be in any script | `publishing.md` | **Broken** with `LANG=en_US.UTF-8` where that locale is not installed: valid names were refused, and in such a working directory even `--version`. The same commands work at 9dc4325. |
+| 128 concurrent file requests | `http-api.md` | Holds for downloads, and the 129th request gets 503 at once. **Broken for uploads**: of 128 idle ones, 15 were accepted. The others got 503 after 20 s, from a memory budget that the page did not mention. |
+| The other limits of the HTTP API | `http-api.md` | The request line, headers, JSON body, 4,096 connections, tickets, sessions and sign-in codes behave as documented on both sides of each limit. Two idle connections were closed after 300 s. |
+| Links, invites and data directories need no conversion | `CHANGELOG.md` | 67dd41a wrote 20 data directories, 4 links and the invites, and its nodes were killed. 43120a0 kept all 5,916 copies, the tokens and the guards. It served 600 of 600 fetches, and each link through a node and through a reader invite. |
+| A failed fsync refuses the write, and reads continue | `chunk-store.md` | `strace` failed every fsync of 9 nodes with EIO. 22 of 22 inserts got 503, and 200 of 200 fetches succeeded. An insert succeeded 10 s after the errors ended. |
+| A known node joins with every seed down | `home-networks.md` | It was ready after 13 s, and served 50 of 50 fetches. |
+| The Java example works | `library.md` | It published and downloaded 5 MB. |
+
+Commit 9dc4325 followed run 10. It changes the launcher and the handling of paths, and only the reproducers of its two rows ran on it.
+
+### An overloaded run
+
+To get more acknowledgements during a wipe, both checkers ran on the 20 processes with `--insert-rate 30 --fetch-rate 5 --step 4s`.
+That is 75 times the default insert rate per node, and the nodes ran under `nice` on a saturated host. Some ran 67dd41a.
+
+| Checker | Load | Result |
+|---|---|---|
+| 43120a0, seed 21 | 50 to 120 | **`answer-within-5-s` was broken 612 times, and `available` in 3 windows.** The checker itself stalled: its load samples were over a minute late. It ran out of its 20,000 descriptors, which failed 99 counts and `complete-run`. It never read those 99 chunks back, which failed `durable`; all 99 were fetched afterwards. |
+| 67dd41a, seed 22, stopped after 70 s | 52 to 69 | **422 of 2,465 chunk fetches took over 5 s.** It stalled too: it recorded no load sample after 52 s. |
+
+The first run had no wrong bytes and no false not-found, and neither had a count under 12. Both checkers kept the 5 s limit at
+`--insert-rate 15` and loads of 15 to 33. How much of the delay was the nodes' is not established, so "always within 5 s" is not
+shown on a saturated host at that rate. A count reads whole slot files once a chunk has left their last 32 slots, which probably
+turned a delay into the checker's stall.
