@@ -89,8 +89,20 @@ other changes too, the size test among them for `steady`, so the budget is the s
 | 40,000 simulated nodes at the peak load: document p99; video p50 (earlier: 30ae880, 5 seeds; later: 1 seed) | 2.56 s; 32 s | 2.59 s; 31 s |
 
 I had expected fast videos to gain 4 to 8% too, and on real nodes they did not. At 22 times the peak load, busy links probably spend their
-budget on many short transfers. The next thing to try is a budget only toward peers with a slow advertised uplink, which would
-leave `reference` as it was.
+budget on many short transfers. So since 8e0203c the budget applies only toward a peer that advertises a slow uplink. That
+value is public and does not depend on reading. Both builds ran alternately on 100 processes on `reference`:
+
+| Measure | Budget on every link (67dd41a) | Toward slow peers (8e0203c) |
+|---|---|---|
+| Document at 22 times the peak load, 3 runs: p50; p95; p99 | 2.56; 3.73; 4.99 s | 2.60; 4.14; 5.30 s |
+| The same, p99 of each run. The host stole CPU time in the first pair. | 8.93, 4.43, 3.92 s | 4.81, 5.63, 5.30 s |
+| The same: chunk p99; CPU per fetch | 0.82 s; 21.6 ms | 0.70 s; 24.1 ms |
+| Video at the peak load, as the first transfer of new processes | 45.5, 57.6, 47.0 s | 45.4, 49.3, 50.6 s |
+| Video at the peak load, warm processes, 8 runs on a shared machine | 38.3 to 52.8 s, mean 44.7, five within 45 s | 39.7 to 45.6 s, mean 42.2, six within 45 s |
+
+My guess was wrong for documents: at that load full parity costs CPU time and gains nothing, and the two comparisons point in opposite
+directions. All three comparisons of the video favor full parity, each by less than the spread of its runs. I kept it, because the
+goals are set at the peak load. For a network that runs far above it, 67dd41a has the other design.
 
 ### A void experiment
 
