@@ -19,7 +19,7 @@ the manual and the commands' help, without reading the core, the node, the simul
 | Saved items survive the loss of a fifth, and churn | requirements, `architecture.md` | `durable` |
 | A crash loses no confirmed chunk | `volunteering.md` | `durable` after `restart-all` |
 | The answer is the bytes, not-found, or retry-later with `Retry-After` | requirements, `http-api.md` | `defined-answer` |
-| A chunk fetch ends "always within 5 s" | `http-api.md` | `answer-within-5-s` |
+| A chunk fetch ends within 5 s: "always" until b6eff2a, and since then if the node gets CPU time | `http-api.md` | `answer-within-5-s` |
 | 99% of fetches finish within 5 s while a fifth is crashed or cut off | requirements | `available`, in every minute |
 | A node with an old or empty disk gives no wrong answer | requirements | all of the above, with requests at starting nodes |
 | Logs, metrics, status and `state.json` hold no key, link or file name | `architecture.md`, `data-directory.md` | `no-traces` |
@@ -27,8 +27,8 @@ the manual and the commands' help, without reading the core, the node, the simul
 | An interrupted run does not pass | `history-checker.md` | `complete-run` |
 | The k copies are in the key's neighborhood | requirements | Only indirectly: other nodes find them |
 
-The [first](#the-check-of-the-manual), [second](#the-second-check-of-the-manual) and [third](#the-third-check-of-the-manual) checks
-of the manual cover further promises once, without load. No check covers these:
+The [first](#the-check-of-the-manual), [second](#the-second-check-of-the-manual), [third](#the-third-check-of-the-manual) and
+[fourth](#the-fourth-check-of-the-manual) checks of the manual cover further promises once, without load. No check covers these:
 
 | Promise | Source | Why not |
 |---|---|---|
@@ -42,6 +42,11 @@ of the manual cover further promises once, without load. No check covers these:
 | The size test against a liar, its peak's half-life, and an even split with 16 or more nodes on each side | `storage.md` | They need a lying member, hours, or a larger second cluster. |
 | The 2 s limit in a node's first 15 s | `http-api.md` | The tested node had no tunnel, and refused at once. The checker applies only the 5 s limit. |
 | The upload limit; the Java library beyond its example | `home-networks.md`, `library.md` | Not run |
+| Parity replaces missing chunks; the states `recoverable` and `lost` of `check` | `publishing.md` | Not run |
+| A directory of 1,000,000 entries; a file that changes during `put` yields no link; a publisher's name never replaces a file | `publishing.md`, `library.md` | Not run |
+| Address changes, clock jumps and IPv6 | `home-networks.md` | Not run |
+| A node never answers its own fetch from its store or cache; the effects of one lying neighbor | `architecture.md`, `storage.md` | They need a member that inspects or changes messages. |
+| 15% churn an hour, and a loss that is spread over an afternoon | requirements | The faults here are faster, and a run lasts 35 minutes. |
 
 ## How a black box sees k copies
 
@@ -268,6 +273,33 @@ Every chunk had at least 12 copies at its acknowledgement and at the end. At the
 the count is still tight. No 201 of an insert in progress arrived in the first 3 s of the wipe. The cut-off side served 1,320 of
 2,546 fetches. It refused 243 chunk inserts, and acknowledged 10 pending ones only after the partition healed.
 
+### Run 11: all scenarios at full length, failed
+
+    bin/zircon cluster up --dir DIR --nodes 100 --profile reference --join-rate 2    # commit ae37a51, the code of 9dc4325
+    bin/zircon history run --dir DIR                                                 # drew seed 294738031
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 57 | 1,444 of 1,444 | 681 | 133 of 133 |
+| A fifth killed | 52 | 1,328 of 1,328 | 1,341 | 123 of 123 |
+| Their restart with old disks, and after | 60 | 1,809 of 1,809 | 732 | 164 of 164 |
+| A fifth paused, and after | 43 | 2,293 of 2,293 | 1,118 | 209 of 209 |
+| A fifth cut off for 10 minutes, and after | 113 | 11,642 of 11,642 | 1,161 | 1,078 of 1,078 |
+| A fifth restarted with empty disks, and after | 71 | 2,019 of 2,019 | 1,429 | 177 of 177 |
+| All killed and restarted, and after | 120 | 1,414 of 1,414 | 714 | 128 of 128 |
+| A tenth replaced each minute, ten times, and after | 111 | 13,991 of 13,991 | 1,209 | 1,262 of 1,262 |
+| Read-back | | 3,506 of 3,506 chunks, 176 of 176 files | 701 | |
+
+**`answer-within-5-s` was broken once; the other eight checks held.** It is the only run at this commit. Of 54,235 chunk fetches
+at nodes that were not paused, one got its 503 after 5.02 s, and the next slowest took 4.81 s. It asked for an absent key during
+`restart-all`, about 24 s after its node had started, so the 2 s timeout no longer applied. The load was 94 to 105, and the cores
+were under 1% idle. The checker's load samples were on time, but a refused connection took it up to 0.28 s in those seconds, so it
+may have a share in the delay.
+
+Every chunk had at least 12 copies at its acknowledgement and at the end; 3,460 of 3,506 had exactly 12 at the acknowledgement.
+In the 15 s after SIGCONT, the slowest of 80 fetches took 2.25 s. The cut-off side served 1,358 of 2,573 fetches and denied no key.
+It refused 222 chunk inserts, and acknowledged 13 pending ones only after the partition healed.
+
 ## The check of the manual
 
 The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
@@ -400,3 +432,49 @@ The first run had no wrong bytes and no false not-found, and neither had a count
 `--insert-rate 15` and loads of 15 to 33. How much of the delay was the nodes' is not established, so "always within 5 s" is not
 shown on a saturated host at that rate. A count reads whole slot files once a chunk has left their last 32 slots, which probably
 turned a delay into the checker's stall.
+
+## The fourth check of the manual
+
+The README, the changelog and the user pages of `docs/` were listed again at ae37a51, beside run 11. The three rows that had failed
+were repeated on 20 processes on loopback, with `--path-cache 0` and without `nice`. **All three hold.**
+
+| Promise | Source | Method and result |
+|---|---|---|
+| A path variable that is not valid UTF-8, or contains U+FFFD, is refused | `CHANGELOG.md` | 30 of 30 cases exit with 2 and one line, and create nothing: `ZIRCON_DATA_DIR`, `XDG_DATA_HOME` and `XDG_STATE_HOME`, in three locales. Such a `HOME` is refused too. |
+| Names may be in any script | `publishing.md` | `--version`, `put` and `get` work with non-ASCII names and working directory in 11 of 11 locale settings, seven of which name a locale that is not installed. With such an `LC_ALL`, bash prints a warning. |
+| 128 file requests; memory for 15 uploads, and a wait of up to 20 s | `http-api.md` | Of 128 idle uploads, 15 were accepted and later completed, and 113 got 503 after 20.0 to 20.4 s. A waiting upload was accepted as soon as another disconnected. 128 of 128 downloads got 200. The 129th request got 503 at once in both cases. |
+| The other rows of the limits table | `http-api.md` | Each holds on both sides of its limit. Twelve idle connections were closed after 300 s. |
+
+### The overloaded run, with a light client
+
+The client is `journal/overload_client.py` in commit dbc8d8b. It reads no slot files. For 90 s it sends 30 inserts, 35 fetches of
+saved chunks and 2 of absent keys a second, open loop, and fetches each acknowledged chunk at another node. After 30 s it restarts
+4 of the 20 nodes with empty disks. Latency runs from the scheduled start. Its own 10 ms timer was at most 51 ms late, and a request
+at most 57 ms.
+
+    bin/zircon cluster up --dir DIR --nodes 20 --profile loopback --path-cache 0 --join-rate 2    # commit ae37a51
+    python3 overload_client.py bin/zircon DIR records.json
+
+The five runs used one cluster, in this order. For the last two, `taskset` confined all 20 nodes and the restart command, but not the
+client, to a few cores that other work could use too. "Healthy" counts fetches of saved chunks, except at the 4 nodes during their restart.
+
+| Cores | Load | Chunk fetches over 5 s | Slowest, s | Healthy, 200 within 5 s | Insert p99, s | Restart, s |
+|---|---|---|---|---|---|---|
+| 32 | 39 to 52 | 0 of 5,918 | 4.62 | 5,456 of 5,456 | 2.6 | 21 |
+| 32 | 39 to 60 | 0 of 6,009 | 4.61 | 5,681 of 5,681 | 0.8 | 11 |
+| 32 | 29 to 43 | 0 of 6,147 | 4.60 | 5,799 of 5,799 | 0.8 | 12 |
+| 2 | 22 to 69 | **11 of 5,593** | **5.87** | **4,428 of 4,668** | 30 | 101 |
+| 4 | 42 to 60 | 0 of 5,763 | 4.86 | 4,817 of 4,817 | 43 | 91 |
+
+No answer was wrong, no saved chunk got 404, and all 12,867 acknowledged chunks were read back at the first attempt. Only requests at
+the 4 restarted nodes got no answer.
+
+**On 2 cores, "always within 5 s" was broken, and so was the 99%**: 2,458 of 2,698 healthy fetches succeeded in the minute after the
+wipe, or 91%. The 11 late answers were 503, from six nodes that had not been restarted in that run. Those requests left the client at
+most 3 ms late, so the delay was the nodes'. Even there 0.2% were late, against 17% in [the earlier run](#an-overloaded-run), which
+suggests that most of that delay was the checker's. The conditions differ, since those nodes ran under `nice`.
+
+The code did not change in response. Since b6eff2a, `http-api.md` says that the deadline needs CPU time. That agrees with these late
+answers and the one of run 11, all of which came from saturated cores. Whether a node was waiting for a core or working through its
+own queue of events was not measured, so the page's "no state of the network delays the answer" is not shown under overload. The
+rule `answer-within-5-s` has no such exception.
