@@ -22,6 +22,9 @@ final class ChunkEndpoints {
     /** Keeps the promised 5 s even when the node's thread is stalled. */
     private static final Duration FETCH_TIMEOUT = Duration.ofMillis(4_700);
 
+    /** A request waits for a core when it is read, dispatched, timed out and answered. */
+    private static final int LAGS_PER_REQUEST = 4;
+
     /** A process that has just started or resumed on a busy host can need over 2 s to read and answer a request. */
     private static final Duration WARM_UP_FETCH_TIMEOUT = Duration.ofSeconds(2);
 
@@ -43,13 +46,11 @@ final class ChunkEndpoints {
     /** {@code GET /v1/chunks/{key}}. */
     void getChunk(Exchange exchange, String hexKey) throws IOException, InterruptedException {
         long startNanos = nanoClock.getAsLong();
-        boolean isWarmingUp =
-                startNanos - createdAtNanos < WARM_UP_DURATION.toNanos() || network.wasPausedWithin(WARM_UP_DURATION);
+        Duration fetchTimeout = selectFetchTimeout(startNanos);
         Future<FetchResult> fetch = network.getSharedSession().fetch(parseKey(hexKey), Urgency.INTERACTIVE);
         // Encoded before the wait, because the first use of the JSON mapper takes longer than the timeout leaves.
         Problem retryLater = Problem.retryLater("the chunk could not be fetched; retry later");
-        Duration timeout =
-                (isWarmingUp ? WARM_UP_FETCH_TIMEOUT : FETCH_TIMEOUT).minusNanos(nanoClock.getAsLong() - startNanos);
+        Duration timeout = fetchTimeout.minusNanos(nanoClock.getAsLong() - startNanos);
         switch (awaitResult(fetch, timeout, FetchResult.RETRY_LATER)) {
             case FetchResult.Found(Chunk chunk) ->
                 exchange.sendBytes(HttpResponseStatus.OK, "application/octet-stream", chunk.getBytes());
@@ -73,6 +74,14 @@ final class ChunkEndpoints {
         }
         exchange.sendJson(
                 HttpResponseStatus.CREATED, new KeyResponse(chunk.getKey().toHex()));
+    }
+
+    private Duration selectFetchTimeout(long nowNanos) {
+        boolean isWarmingUp =
+                nowNanos - createdAtNanos < WARM_UP_DURATION.toNanos() || network.wasPausedWithin(WARM_UP_DURATION);
+        return isWarmingUp
+                ? WARM_UP_FETCH_TIMEOUT
+                : FETCH_TIMEOUT.minus(network.getLag().multipliedBy(LAGS_PER_REQUEST));
     }
 
     private static ChunkKey parseKey(String hexKey) {

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class LocalChunkNetwork implements ChunkNetwork {
     private final Supplier<ChunkSession> sessionFactory;
     private final boolean canInsert;
     private final Predicate<Duration> pauseDetector;
+    private final LongSupplier lagNanos;
     private final Session sharedSession;
 
     /** Bounded by the callers, each of which limits its requests in flight. */
@@ -32,17 +34,19 @@ final class LocalChunkNetwork implements ChunkNetwork {
 
     private volatile boolean stopped;
 
-    /** Both suppliers are called on {@code nodeThread}. */
+    /** Both session suppliers are called on {@code nodeThread}. */
     LocalChunkNetwork(
             Executor nodeThread,
             Supplier<ChunkSession> sessionFactory,
             Supplier<ChunkSession> sharedSessionSupplier,
             boolean canInsert,
-            Predicate<Duration> pauseDetector) {
+            Predicate<Duration> pauseDetector,
+            LongSupplier lagNanos) {
         this.nodeThread = nodeThread;
         this.sessionFactory = sessionFactory;
         this.canInsert = canInsert;
         this.pauseDetector = pauseDetector;
+        this.lagNanos = lagNanos;
         this.sharedSession = new LocalSession(sharedSessionSupplier) {
             @Override
             public void close() {}
@@ -67,6 +71,11 @@ final class LocalChunkNetwork implements ChunkNetwork {
     @Override
     public boolean wasPausedWithin(Duration period) {
         return pauseDetector.test(period);
+    }
+
+    @Override
+    public Duration getLag() {
+        return Duration.ofNanos(lagNanos.getAsLong());
     }
 
     void stop() {

@@ -74,7 +74,8 @@ public final class ZirconNode implements AutoCloseable {
                 protocol::openSession,
                 protocol::getSharedSession,
                 role == Role.PUBLISHER,
-                transport::wasPausedWithin);
+                transport::wasPausedWithin,
+                transport::getLagNanos);
 
         ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), directory.getApiToken()));
         resources.push(this::stopProtocol);

@@ -24,6 +24,11 @@ public interface ChunkNetwork {
         return false;
     }
 
+    /** How late the node's timers have recently run, which shows a shortage of CPU time. At most 0.5 s. */
+    default Duration getLag() {
+        return Duration.ZERO;
+    }
+
     /** See {@link ChunkSession}. Futures complete on the node's thread, so dependent stages must not block. */
     interface Session extends AutoCloseable {
         CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency);

@@ -23,7 +23,7 @@ final class LivenessMonitor {
     private volatile long sweepNanos;
     private volatile OptionalLong resumeNanos = OptionalLong.empty();
     private long sweepWallMillis;
-    private long eventLoopLagNanos;
+    private volatile long eventLoopLagNanos;
 
     LivenessMonitor(LinkTable links, long nowNanos, long wallMillis) {
         this.links = links;
@@ -56,7 +56,8 @@ final class LivenessMonitor {
         sweepNanos = nowNanos;
         sweepWallMillis = wallMillis;
         long lagNanos = Math.min(gapNanos - SWEEP_INTERVAL.toNanos(), SWEEP_INTERVAL.toNanos());
-        eventLoopLagNanos = Math.max(lagNanos, (long) (eventLoopLagNanos * LAG_DECAY_PER_SWEEP));
+        long decayedLagNanos = (long) (eventLoopLagNanos * LAG_DECAY_PER_SWEEP);
+        eventLoopLagNanos = Math.max(lagNanos, decayedLagNanos);
         for (QuicLink link : links.getLinks()) {
             if (!link.isOpen()) {
                 continue;

@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -78,14 +79,16 @@ class ChunkEndpointsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "0, false, 0, 2000",
-        "14999, false, 0, 2000",
-        "15000, false, 0, 4700",
-        "15000, false, 300, 4400",
-        "15000, true, 0, 2000"
+        "0, false, 0, 0, 2000",
+        "14999, false, 0, 0, 2000",
+        "15000, false, 0, 0, 4700",
+        "15000, false, 0, 300, 4400",
+        "15000, true, 0, 0, 2000",
+        "15000, false, 100, 0, 4300"
     })
-    void fetchTimeoutDependsOnTheUptimeAndPausesAndIncludesTheSubmission(
-            long uptimeMillis, boolean wasPaused, long submissionMillis, long expectedTimeoutMillis) throws Exception {
+    void fetchTimeoutDependsOnTheUptimePausesAndLagAndIncludesTheSubmission(
+            long uptimeMillis, boolean wasPaused, long lagMillis, long submissionMillis, long expectedTimeoutMillis)
+            throws Exception {
         var clockMillis = new AtomicLong();
         var endpoints = new ChunkEndpoints(server.network, () -> TimeUnit.MILLISECONDS.toNanos(clockMillis.get()));
         var fetch = new ExpiringFetch();
@@ -95,6 +98,7 @@ class ChunkEndpointsTest {
         });
         clockMillis.set(uptimeMillis);
         server.network.setRecentlyPaused(wasPaused);
+        server.network.setLag(Duration.ofMillis(lagMillis));
 
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         try (var listener = HttpListener.bind(address, exchange -> endpoints.getChunk(exchange, "ab".repeat(32)));

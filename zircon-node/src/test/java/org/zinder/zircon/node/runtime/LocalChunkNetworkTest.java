@@ -18,7 +18,7 @@ import org.zinder.zircon.node.transfer.ChunkNetwork;
 class LocalChunkNetworkTest {
     private final RecordingSession coreSession = new RecordingSession();
     private final LocalChunkNetwork network =
-            new LocalChunkNetwork(Runnable::run, () -> coreSession, () -> coreSession, true, _ -> false);
+            new LocalChunkNetwork(Runnable::run, () -> coreSession, () -> coreSession, true, _ -> false, () -> 0);
 
     @Test
     void futureReceivesTheAnswerOfTheCore() {

@@ -29,6 +29,7 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
     private volatile boolean available = true;
     private volatile boolean publisher = true;
     private volatile boolean recentlyPaused;
+    private volatile Duration lag = Duration.ZERO;
 
     /** While false, every request is answered with retry-later. */
     public void setAvailable(boolean available) {
@@ -46,6 +47,15 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
     @Override
     public boolean wasPausedWithin(Duration period) {
         return recentlyPaused;
+    }
+
+    public void setLag(Duration lag) {
+        this.lag = lag;
+    }
+
+    @Override
+    public Duration getLag() {
+        return lag;
     }
 
     /** Refuses all inserts after the next {@code count}. */
