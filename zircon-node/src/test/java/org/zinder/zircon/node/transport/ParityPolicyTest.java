@@ -60,6 +60,8 @@ class ParityPolicyTest {
             LinkEnd local = network.connect(network.startNode(new InboundDelay()), receiver);
             LinkEnd remote = take(receiver.accepted());
             network.run(() -> local.link.setRemoteSlow(isRemoteSlow));
+            // The parity of the handshake precedes the budget.
+            parityBytes.set(0);
             List<Message> batch = Collections.nCopies(20, createFrame(1, 32_768));
             for (int round = 0; round < 20; round++) {
                 network.send(local, TrafficClass.FETCH, batch);
