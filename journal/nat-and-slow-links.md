@@ -71,7 +71,8 @@ The second real run had twice the load of single chunks. Its 324 s belong to a r
 sent 126 kB/s, most of it as a relay. Pausing that work while a node reads would show its neighbors when it reads, so it continues.
 
 In three later runs, 9 of 11 real readers met the goal, and 8 of 9 simulated ones. The real misses received 386 and 398 MB. The
-simulated one, of 332 s, was not traced.
+simulated one, of 332 s, was not traced. One crash minute refused 1.07% of its chunks, in a run with a load average of up to 207. With the budget
+only toward slow peers, 10 of 11 real readers met the goal, and 12 of 12 simulated ones.
 
 ### What the budget costs
 

@@ -1,7 +1,8 @@
 # Soak
 
 Do memory, descriptors and threads stay flat under load and churn? Descriptors and threads did. Memory did not, until
-the heap was collected periodically. [Run C](#run-c-a-full-hour) has that fix.
+the heap was collected periodically. [Run C](#run-c-a-full-hour) has that fix. What still grows is
+[mostly the state of open links](#run-e-the-growth-belongs-to-open-links).
 
 Runs A and B had 100 node processes on one 8-core VM, and read `/proc` of each process every minute.
 
@@ -73,3 +74,29 @@ node, and all 3,104 acknowledged items were read back. The figures are medians f
 | Threads | 24 | 24 | 24 | 24 | 24 | 24 | 24 |
 
 The largest share of the 8 MiB is native. It stopped growing only in the last 10 minutes, so a longer run must show that it is no leak.
+
+## Run E: the growth belongs to open links
+
+Commit 67dd41a ran the same load for 135 minutes, at load averages of 6 to 144. Apart from 12 that lost their own node, no request was refused or failed. No chunk fetch took over 1.9 s,
+and all 5,353 acknowledged items were read back. The figures are medians over the 100 to 67 processes that had not crashed yet.
+
+| Minute | 0 | 15 | 30 | 60 | 90 | 120 | 135 |
+|---|---|---|---|---|---|---|---|
+| Resident MiB | 113.8 | 118.1 | 120.0 | 123.3 | 124.4 | 125.5 | 126.4 |
+| Of that, `malloc` | 18.7 | 21.0 | 22.2 | 24.0 | 24.7 | 25.7 | 26.4 |
+| Descriptors | 26 | 28 | 28 | 28 | 28 | 28 | 28 |
+| Threads | 24 | 24 | 24 | 24 | 24 | 24 | 25 |
+
+So run D had not levelled. Memory rose by 9.5 MiB in the first hour and by 2.2 MiB in the second. Probes inflated ten processes, and the peak was 161 MiB.
+The largest of the 57 that were never probed ended at 136 MiB.
+
+| Experiment | Result |
+|---|---|
+| async-profiler's `nativemem` on four nodes, for 10 minutes | 0.8 to 1.2 MiB were allocated and not freed, most by quiche and the rest mainly by the JIT. Large blocks of quiche had sizes of 88 bytes times a power of two, like queues that double. |
+| 50 links in one process, 2% loss: 125,000 keepalives, or as many small messages | Under 0.2 MiB of growth after the first fifth of the run |
+| The same with 125,000 chunks | 4 MiB in the first fifth, which is 40 kB for each end of a link, and 0.6 MiB in the rest |
+| 6,000 dials and closes | No growth after the first fifth |
+| After minute 135, ten nodes were paused for 22 s, which closes all their links | Their `malloc` memory in use fell from a median of 28.0 to 23.2 MiB, 90 s after they resumed. Other nodes had used 23.3 MiB at minute 12. |
+
+So the process does not leak it: the memory returns when the links close. My reading is that each link's queues keep the size of their largest burst, and that
+under a light load it takes hours until every link has had one. No run has shown the limit that this predicts. At 256 MiB of native memory a node closes links.
