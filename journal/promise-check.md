@@ -300,6 +300,23 @@ Every chunk had at least 12 copies at its acknowledgement and at the end; 3,460 
 In the 15 s after SIGCONT, the slowest of 80 fetches took 2.25 s. The cut-off side served 1,358 of 2,573 fetches and denied no key.
 It refused 222 chunk inserts, and acknowledged 13 pending ones only after the partition healed.
 
+### A timeout that follows the lag
+
+A fixed margin of 0.3 s is too small for a node that waits for a core, and a larger one would refuse good fetches on slow links. Since b819a2d the
+timeout is shorter by four times the event loop's recent lag. The authors ran [the light client](#the-overloaded-run-with-a-light-client) against both
+builds at once, with each cluster confined to two cores that other work used too, at loads of 37 to 198. The builds swapped cores between seeds.
+
+| Seeds 1, 2 and 3; about 3,100 chunk fetches each | 9dc4325 | b819a2d |
+|---|---|---|
+| Fetches over 5 s | 146, 204, 123 | 6, 7, 4 |
+| Slowest, s | 5.9, 6.3, 6.1 | 5.3, 5.8, 5.3 |
+| Fetches of earlier saved chunks that succeeded, of about 2,900 | 592, 139, 649 | 486, 238, 645 |
+
+Late answers became 28 times rarer and did not disappear. Both builds refused most requests at this overload, and neither gave a wrong answer.
+
+The authors then ran run 4's command at b819a2d with run 11's seed, at loads of 25 to 164. All nine checks held, and the slowest of 16,679 fetches at nodes
+that were not paused took 4.71 s. **That run is shorter than run 11 and not independent, so the full check has not passed at this commit.**
+
 ## The check of the manual
 
 The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
@@ -474,7 +491,6 @@ wipe, or 91%. The 11 late answers were 503, from six nodes that had not been res
 most 3 ms late, so the delay was the nodes'. Even there 0.2% were late, against 17% in [the earlier run](#an-overloaded-run), which
 suggests that most of that delay was the checker's. The conditions differ, since those nodes ran under `nice`.
 
-The code did not change in response. Since b6eff2a, `http-api.md` says that the deadline needs CPU time. That agrees with these late
-answers and the one of run 11, all of which came from saturated cores. Whether a node was waiting for a core or working through its
-own queue of events was not measured, so the page's "no state of the network delays the answer" is not shown under overload. The
-rule `answer-within-5-s` has no such exception.
+These late answers and the one of run 11 all came from saturated cores. Whether a node was waiting for a core or working through its
+own queue of events was not measured. `http-api.md` now says that the deadline needs CPU time, and [the timeout follows the lag](#a-timeout-that-follows-the-lag).
+The rule `answer-within-5-s` has no such exception.
