@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.node.transfer.TransferException;
 
 /** Unpacks the entries below a prefix. They are adjacent in the content, so one sequential request delivers them all. */
 final class DirectoryExtractor {
@@ -82,16 +83,29 @@ final class DirectoryExtractor {
             throw discardConflictingContent();
         }
         long resumeOffset = first.offset() + presentBytes;
-        stream.seekRange(resumeOffset, entries.getLast().getEndOffset() - resumeOffset);
         try {
+            stream.seekRange(resumeOffset, entries.getLast().getEndOffset() - resumeOffset);
             writeEntry(first, first.sizeBytes() - presentBytes, CREATE, listener);
             for (FileEntry entry : entries.subList(firstIndex + 1, entries.size())) {
                 writeEntry(entry, entry.sizeBytes(), CREATE_NEW, listener);
             }
         } catch (FileAlreadyExistsException e) {
             throw discardConflictingContent();
+        } catch (TransferException e) {
+            throw e.getReason() == TransferException.Reason.NOT_FOUND ? describeLostFile(e) : e;
         }
         return resumeOffset - entries.getFirst().offset();
+    }
+
+    private TransferException describeLostFile(TransferException notFound) {
+        FileEntry lostEntry = entries.stream()
+                .filter(entry -> entry.getEndOffset() > stream.getOffset())
+                .findFirst()
+                .orElseThrow();
+        return new TransferException(
+                notFound.getReason(),
+                lostEntry.path() + ": " + notFound.getMessage()
+                        + "; 'zircon check' lists the state of each file, and LINK/PATH selects a readable one");
     }
 
     /** Resuming would take one of two conflicting files for the other. */

@@ -25,7 +25,7 @@ import org.zinder.zircon.node.transfer.BlockInputStream;
 public final class LocalSource {
     private static final int BUFFER_BYTES = 65_536;
 
-    private record Entry(Path path, String relativePath, long sizeBytes, FileTime modifiedTime) {}
+    private record Entry(Path path, String relativePath, long sizeBytes, FileTime modifiedTime, FileTime changeTime) {}
 
     private final Path root;
     private final Metadata metadata;
@@ -106,7 +106,7 @@ public final class LocalSource {
             }
         }
         if (entries.size() == previousCount && !prefix.isEmpty()) {
-            entries.add(new Entry(directory, prefix, 0, FileTime.fromMillis(0)));
+            entries.add(new Entry(directory, prefix, 0, FileTime.fromMillis(0), FileTime.fromMillis(0)));
         }
     }
 
@@ -124,7 +124,14 @@ public final class LocalSource {
         if (!Files.isReadable(path)) {
             throw new AccessDeniedException(path.toString());
         }
-        entries.add(new Entry(path, relativePath, attributes.size(), attributes.lastModifiedTime()));
+        entries.add(
+                new Entry(path, relativePath, attributes.size(), attributes.lastModifiedTime(), readChangeTime(path)));
+    }
+
+    /** A program can restore a file's modification time, but not its {@code ctime}, which Windows does not expose. */
+    private static FileTime readChangeTime(Path path) throws IOException {
+        boolean isUnix = path.getFileSystem().supportedFileAttributeViews().contains("unix");
+        return (FileTime) Files.getAttribute(path, isUnix ? "unix:ctime" : "lastModifiedTime");
     }
 
     private byte[] encodeListing() {
@@ -175,7 +182,8 @@ public final class LocalSource {
             currentFile.close();
             currentEntry = null;
             if (currentOffset != entry.sizeBytes()
-                    || !Files.getLastModifiedTime(entry.path()).equals(entry.modifiedTime())) {
+                    || !Files.getLastModifiedTime(entry.path()).equals(entry.modifiedTime())
+                    || !readChangeTime(entry.path()).equals(entry.changeTime())) {
                 throw new IOException(entry.path() + ": changed during the upload");
             }
         }

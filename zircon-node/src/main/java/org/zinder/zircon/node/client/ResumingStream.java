@@ -38,15 +38,25 @@ final class ResumingStream implements AutoCloseable {
         return content;
     }
 
+    long getOffset() {
+        return offset;
+    }
+
     /** Continues at {@code newOffset}, with a new request unless the current one soon delivers the whole range. */
     void seekRange(long newOffset, long length) throws IOException {
         if (length == 0) {
             return;
         }
-        if (newOffset >= offset && newOffset - offset <= MAX_SKIP_BYTES && newOffset + length <= endOffset) {
-            copyTo(OutputStream.nullOutputStream(), newOffset - offset, _ -> {});
+        long skipBytes = newOffset - offset;
+        offset = newOffset;
+        if (skipBytes >= 0 && skipBytes <= MAX_SKIP_BYTES && newOffset + length <= endOffset) {
+            try {
+                content.body().skipNBytes(skipBytes);
+            } catch (IOException aborted) {
+                // The skipped bytes may be lost, so they are not requested again.
+                reopenAfterDelay(Duration.ZERO);
+            }
         } else {
-            offset = newOffset;
             endOffset = newOffset + length;
             reopen();
         }

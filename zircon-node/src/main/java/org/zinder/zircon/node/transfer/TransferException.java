@@ -2,7 +2,7 @@ package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
 
-/** A transfer failed for a reason that the caller can act on. The message contains no link, key or name. */
+/** A transfer failed for a reason that the caller can act on. A node's message contains no link, key or name. */
 public final class TransferException extends IOException {
     private static final long serialVersionUID = 1;
 

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -119,6 +120,21 @@ class ClientTest {
         assertThat(files).extracting(FileHealth::path).containsExactly("a/50% + #1?.txt", "a/zero", "b.mp4");
     }
 
+    @Test
+    void lostFileIsNamedAndDoesNotAffectTheSubdirectoryAfterIt() throws IOException {
+        Files.write(input.resolve("a.txt"), createContent(2 * BLOCK_BYTES));
+        Files.write(input.resolve("b.txt"), createContent(20 * BLOCK_BYTES));
+        Files.writeString(Files.createDirectory(input.resolve("c")).resolve("d.txt"), "text");
+        FileLink link = uploadPath(input).link();
+        network.getInsertedKeys().subList(10, 15).forEach(network::removeChunk);
+
+        assertThatThrownBy(() -> downloader.download(new LinkTarget(link, ""), output.resolve("all")))
+                .hasMessageStartingWith("b.txt: ");
+        assertFailure(Reason.NOT_FOUND, () -> downloader.download(new LinkTarget(link, ""), output.resolve("all")));
+        assertThat(downloader.download(new LinkTarget(link, "c"), output).path().resolve("d.txt"))
+                .hasContent("text");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {DirectoryIndex.HEADER_BYTES, 100})
     void directoryWhosePageTableExceedsItsContentIsMalformed(int sizeBytes) {
@@ -214,6 +230,21 @@ class ClientTest {
         assertThatThrownBy(() -> new Uploader(client, state, ProgressListener.NONE).upload(source))
                 .hasMessageContaining("changed");
         assertThat(network.getInsertedKeys()).isEmpty();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void changeThatRestoresTheModificationTimeGetsNoLink() throws IOException {
+        Path file = Files.writeString(input.resolve("a.txt"), "old");
+        FileTime modifiedTime = Files.getLastModifiedTime(file);
+        Object changeTime = Files.getAttribute(file, "unix:ctime");
+        LocalSource source = new LocalSource(file, null);
+        // The kernel's timestamps advance only once per tick.
+        while (Files.getAttribute(file, "unix:ctime").equals(changeTime)) {
+            Files.setLastModifiedTime(Files.writeString(file, "new"), modifiedTime);
+        }
+        assertThatThrownBy(() -> new Uploader(client, state, ProgressListener.NONE).upload(source))
+                .hasMessageContaining("changed");
     }
 
     @Test
