@@ -7,12 +7,14 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.transfer.FileService;
 import org.zinder.zircon.node.transfer.Publication;
+import org.zinder.zircon.node.transfer.TransferException;
 
 /**
  * Tickets for clients that cannot send a header, such as media elements and players. A ticket URL grants reading one
@@ -33,7 +35,11 @@ final class TicketEndpoints {
     private final TokenTable<Ticket> tickets = new TokenTable<>(MAX_TICKET_COUNT, IDLE_TIMEOUT, System::nanoTime);
     private final Semaphore openPublications = new Semaphore(MAX_OPEN_PUBLICATION_COUNT);
 
-    private record Ticket(Resource resource, AtomicLong sentBytes, AtomicBoolean recentlyUsed) {
+    private record Ticket(
+            Resource resource,
+            AtomicLong sentBytes,
+            AtomicBoolean recentlyUsed,
+            AtomicReference<@Nullable String> error) {
         void addSentBytes(long count) {
             sentBytes.addAndGet(count);
             recentlyUsed.set(true);
@@ -55,7 +61,8 @@ final class TicketEndpoints {
             String mediaType,
             long sizeBytes) {}
 
-    record ProgressResponse(long sentBytes) {}
+    /** {@code error} says why the latest read failed, which an aborted response cannot. */
+    record ProgressResponse(long sentBytes, @Nullable String error) {}
 
     TicketEndpoints(FileService files) {
         this.files = files;
@@ -69,7 +76,7 @@ final class TicketEndpoints {
                 Objects.requireNonNullElse(request.path(), ""));
         try (Publication publication = files.open(target.link())) {
             Resource resource = Resource.resolveTarget(publication, target);
-            Ticket ticket = new Ticket(resource, new AtomicLong(), new AtomicBoolean());
+            Ticket ticket = new Ticket(resource, new AtomicLong(), new AtomicBoolean(), new AtomicReference<>());
             keepPublicationOpen(ticket);
             exchange.sendJson(HttpResponseStatus.CREATED, createResponse(tickets.issueToken(ticket), resource));
         }
@@ -77,15 +84,17 @@ final class TicketEndpoints {
 
     /** {@code GET /v1/tickets/{ticket}}. */
     void getProgress(Exchange exchange, String token) throws IOException {
+        Ticket ticket = useTicket(token);
         exchange.sendJson(
                 HttpResponseStatus.OK,
-                new ProgressResponse(useTicket(token).sentBytes().get()));
+                new ProgressResponse(ticket.sentBytes().get(), ticket.error().get()));
     }
 
     /** {@code GET /t/{ticket}[/path]}. */
     void getFile(Exchange exchange, String tokenAndPath) throws IOException {
         String[] parts = tokenAndPath.split("/", 2);
         Ticket ticket = useTicket(parts[0]);
+        ticket.error().set(null);
         LinkTarget base = ticket.resource().target();
         try (Publication publication = files.open(base.link())) {
             // Resolving a path fetches a page of the listing, which would delay every seek in a collection's video.
@@ -97,6 +106,9 @@ final class TicketEndpoints {
             } else {
                 new FileResponse(exchange, publication, resource, ticket::addSentBytes).send();
             }
+        } catch (TransferException e) {
+            ticket.error().set(e.getMessage());
+            throw e;
         }
     }
 

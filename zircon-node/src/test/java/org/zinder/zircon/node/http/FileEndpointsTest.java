@@ -3,10 +3,12 @@ package org.zinder.zircon.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.node.http.TestServer.API_TOKEN;
 import static org.zinder.zircon.node.http.TestServer.NO_BODY;
 import static org.zinder.zircon.node.http.TestServer.assertProblem;
 import static org.zinder.zircon.node.http.TestServer.createBytes;
 import static org.zinder.zircon.node.http.TestServer.getHeader;
+import static org.zinder.zircon.node.http.TestServer.parseJson;
 import static org.zinder.zircon.node.http.TestServer.readStatusLine;
 import static org.zinder.zircon.node.http.TestServer.readToEnd;
 
@@ -16,6 +18,7 @@ import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.ChunkKey;
+import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
 class FileEndpointsTest {
@@ -157,6 +161,21 @@ class FileEndpointsTest {
             assertThat(readStatusLine(socket)).isEqualTo("HTTP/1.1 200");
             assertThat(readToEnd(socket)).hasSizeLessThan(content.length / 2).doesNotContain("problem+json");
         }
+    }
+
+    @Test
+    void ticketReportsWhyItsLatestReadFailed() throws Exception {
+        String link = server.publishFile("a", content);
+        List<ChunkKey> keys = server.network.getInsertedKeys();
+        keys.subList(5, keys.size() - 1).forEach(server.network::removeChunk);
+        JsonNode ticket = parseJson(server.postJson(API_TOKEN, "/v1/tickets", Map.of("link", link)));
+        String url = ticket.get("url").asString();
+        String progressUrl = "/v1/tickets/" + ticket.get("ticket").asString();
+
+        assertThatThrownBy(() -> server.get(url)).isInstanceOf(IOException.class);
+        assertThat(parseJson(server.get(progressUrl)).get("error").asString()).contains("lost more chunks");
+        assertThat(server.get(url, "Range", "bytes=0-9").statusCode()).isEqualTo(206);
+        assertThat(parseJson(server.get(progressUrl)).get("error").isNull()).isTrue();
     }
 
     @Test

@@ -69,14 +69,15 @@ function createProgress(file, signal) {
   const label = createElement("div", { className: "muted", id: "progress" }, "Fetching…");
   const samples = [{ millis: performance.now(), sentBytes: 0 }];
   const updateProgress = async () => {
-    const { sentBytes } = await requestJson(`/v1/tickets/${file.ticket}`, { signal });
+    const { sentBytes, error } = await requestJson(`/v1/tickets/${file.ticket}`, { signal });
     const millis = performance.now();
     const rate = (1000 * (sentBytes - samples[0].sentBytes)) / (millis - samples[0].millis);
     if (samples.push({ millis, sentBytes }) > RATE_SAMPLE_COUNT) samples.shift();
     // A player fetches some ranges twice, so the sum can exceed the size.
     const fetchedBytes = Math.min(sentBytes, file.sizeBytes);
     bar.value = fetchedBytes;
-    label.textContent = `Fetched and verified ${formatBytes(fetchedBytes)} of ${formatBytes(file.sizeBytes)}`
+    label.className = error ? "notice error" : "muted";
+    label.textContent = error ? `The transfer stopped: ${error}.` : `Fetched and verified ${formatBytes(fetchedBytes)} of ${formatBytes(file.sizeBytes)}`
       + (rate > 0 && fetchedBytes < file.sizeBytes ? ` · ${formatBytes(rate)}/s` : "");
   };
   (async () => {
