@@ -43,7 +43,8 @@ public final class DirectoryEncoder {
         }
         if (table.size() > DirectoryIndex.MAX_TABLE_BYTES) {
             throw new IllegalArgumentException("the paths need a page table of " + table.size()
-                    + " bytes, and the limit is " + DirectoryIndex.MAX_TABLE_BYTES);
+                    + " bytes, and the limit is " + DirectoryIndex.MAX_TABLE_BYTES
+                    + "; shorten the paths, or publish the subdirectories separately");
         }
         return ByteBuffer.allocate(DirectoryIndex.HEADER_BYTES + table.size() + pages.size())
                 .put(DirectoryIndex.VERSION)

@@ -128,7 +128,8 @@ public final class ZirconClient {
         ApiRequest request = createGet("/v1/files/" + encodeTarget(target) + "?raw=true");
         boolean isRange = offset > 0 || length != TO_END;
         if (isRange) {
-            request.setHeader("Range", "bytes=" + offset + "-" + (length == TO_END ? "" : offset + length - 1));
+            boolean isUnbounded = length == TO_END || length > Long.MAX_VALUE - offset;
+            request.setHeader("Range", "bytes=" + offset + "-" + (isUnbounded ? "" : offset + length - 1));
         }
         InputStream body = new ResponseStream(request);
         String size = request.getHeader(isRange ? "Content-Range" : "Content-Length");

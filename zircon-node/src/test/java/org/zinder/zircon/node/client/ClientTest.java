@@ -91,6 +91,14 @@ class ClientTest {
     }
 
     @Test
+    void rangeWhoseEndOverflowsReadsToTheEnd() throws IOException {
+        LinkTarget target = uploadPath(Files.writeString(input.resolve("a.txt"), "0123456789"));
+        try (RemoteContent range = client.open(target, 5, Long.MAX_VALUE - 1)) {
+            assertThat(range.body()).hasContent("56789");
+        }
+    }
+
+    @Test
     void directoryRoundTripsWholeAndInParts() throws IOException {
         Files.createDirectories(input.resolve("a/empty"));
         Files.writeString(input.resolve("a/50% + #1?.txt"), "text");
