@@ -26,7 +26,7 @@ import org.zinder.zircon.node.runtime.StatusReport;
 import org.zinder.zircon.testbed.cluster.Deadline;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Whole nodes behind nftables NATs, in a network of public nodes. One network serves all steps. */
+/** Whole nodes behind nftables NATs, in a network of public nodes. */
 @EnabledOnOs(OS.LINUX)
 class LinuxNatTest {
     /** With the homes, each color has at most 8 nodes, so all nodes on the ring are ring neighbors. */
@@ -39,6 +39,9 @@ class LinuxNatTest {
 
     /** Not behind a router: this node binds an IPv6 address in the public namespace. */
     private static final int IPV6_ONLY = 5;
+
+    /** Not behind a router either. */
+    private static final int PUBLIC_SEED = 6;
 
     private static final int OTHER_RING_NODE_COUNT = PUBLIC_NODE_COUNT + 2;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -79,6 +82,24 @@ class LinuxNatTest {
             } finally {
                 runCommand("public", "cluster", "down", "--dir", directory.resolve("cluster"));
             }
+        }
+    }
+
+    @Test
+    @Timeout(600)
+    void seedRepliesFromItsSecondaryAddress() throws Exception {
+        assumeTrue(HomeNetworks.isSupported(), "this test needs root, iproute2, nftables and curl");
+        String seedHost = "198.51.100.2";
+        authority = Authority.create(
+                directory.resolve("network"), List.of(InetSocketAddress.createUnresolved(seedHost, 7000)), 12);
+        try (HomeNetworks opened = new HomeNetworks(directory)) {
+            networks = opened;
+            networks.addPublicNetwork();
+            networks.runScript("public", "ip address add $1/24 dev wan", seedHost);
+            networks.addHome(FIRST_PUNCHED, "");
+            startNode(PUBLIC_SEED, seedHost, "--listen=0.0.0.0:7000");
+            startNode(FIRST_PUNCHED, seedHost, "--port-mapping=off");
+            waitForStatus(FIRST_PUNCHED, status -> status.links().total() > 0);
         }
     }
 
@@ -133,7 +154,7 @@ class LinuxNatTest {
     }
 
     private static String getNamespace(int home) {
-        return home == IPV6_ONLY ? "public" : "host" + home;
+        return home == IPV6_ONLY || home == PUBLIC_SEED ? "public" : "host" + home;
     }
 
     private static boolean isLinkedToAll(StatusReport status, String reachability) {

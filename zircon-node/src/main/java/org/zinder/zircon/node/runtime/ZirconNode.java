@@ -16,7 +16,6 @@ import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.crypto.NodeCryptography;
 import org.zinder.zircon.node.http.ApiServer;
-import org.zinder.zircon.node.identity.Credentials;
 import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.portmapping.PortMapper;
 import org.zinder.zircon.node.store.SqliteChunkStore;
@@ -54,7 +53,7 @@ public final class ZirconNode implements AutoCloseable {
                 ? new EmptyChunkStore(loop)
                 : resources.push(SqliteChunkStore.open(
                         layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
-        transport = resources.push(bindTransport(config, invite.getCredentials(), hooks, loop));
+        transport = resources.push(bindTransport(config, invite, hooks, loop));
         if (config.mapsPort()) {
             resources.push(PortMapper.start(transport.getLocalAddress().getPort()));
         }
@@ -166,14 +165,15 @@ public final class ZirconNode implements AutoCloseable {
         });
     }
 
-    private static QuicTransport bindTransport(
-            NodeConfig config, Credentials credentials, NodeHooks hooks, NodeLoop loop) throws IOException {
+    private static QuicTransport bindTransport(NodeConfig config, Invite invite, NodeHooks hooks, NodeLoop loop)
+            throws IOException {
         TransportOptions options = TransportOptions.DEFAULTS.withDatagramHandlers(hooks.datagramHandlers());
         if (config.uploadBytesPerSecond() != NodeConfig.NO_UPLOAD_LIMIT) {
             options = options.withUploadLimit(config.uploadBytesPerSecond());
         }
+        InetSocketAddress address = SeedBinding.selectListenAddress(config.listenAddress(), invite.getSeeds());
         try {
-            return QuicTransport.bind(loop.getEventLoop(), config.listenAddress(), credentials, options);
+            return QuicTransport.bind(loop.getEventLoop(), address, invite.getCredentials(), options);
         } catch (BindException exception) {
             throw new IOException(exception.getMessage() + "; choose another address with --listen", exception);
         }
