@@ -15,12 +15,12 @@ the manual and the commands' help, without reading the core, the node, the simul
 | A 201 has the body's SHA-256, or a link | `http-api.md` | `verified-bytes` |
 | A failure in mid-body aborts the connection | `http-api.md` | `verified-bytes`: a complete body must have all bytes |
 | No fault makes a saved item not-found | `architecture.md` | `no-false-not-found`, on both sides of a partition |
-| An acknowledgement follows k = 12 copies; caches do not count | requirements | `ack-after-k` |
-| Saved items survive the loss of a fifth, and churn | requirements, `architecture.md` | `durable` |
+| An acknowledgement follows k = 12 copies; caches do not count | requirements | `ack-after-k`, for single chunks. It does not count a file's chunks. |
+| Saved items survive the loss of a fifth, and churn | requirements, `architecture.md` | `durable`, which requires one copy. The runs report the lowest count. |
 | A crash loses no confirmed chunk | `volunteering.md` | `durable` after `restart-all` |
 | The answer is the bytes, not-found, or retry-later with `Retry-After` | requirements, `http-api.md` | `defined-answer` |
-| A chunk fetch ends within 5 s: "always" until b6eff2a, and since then if the node gets CPU time | `http-api.md` | `answer-within-5-s` |
-| 99% of fetches finish within 5 s while a fifth is crashed or cut off | requirements | `available`, in every minute |
+| A chunk fetch ends within 5 s: "always" until b6eff2a, and since then [if the node gets CPU time](#the-wording-of-the-5-s-limit) | `http-api.md` | `answer-within-5-s`, which excepts only paused nodes |
+| 99% of fetches finish within 5 s while a fifth is crashed or cut off | requirements | `available`, in every minute, for chunks. It leaves out fetches at nodes with a fault, so a cut-off reader has no such promise. |
 | A node with an old or empty disk gives no wrong answer | requirements | all of the above, with requests at starting nodes |
 | Logs, metrics, status and `state.json` hold no key, link or file name | `architecture.md`, `data-directory.md` | `no-traces` |
 | `cluster add` and `restart` return when the nodes can fetch | `testbed.md` | `available` applies from that moment |
@@ -35,12 +35,17 @@ The [first](#the-check-of-the-manual), [second](#the-second-check-of-the-manual)
 | Saved chunks survive a power loss | `volunteering.md` | SIGKILL keeps the page cache. Only the order of fsync and acknowledgement was checked. |
 | No node holds both the requester's address and the serving node | requirements | Only a necessary condition was checked, in heap dumps. `zircon audit` is the authors' check. |
 | No field reveals the reader; cache timing; one malicious member; logs name no per-request peer | `threat-model.md`, `architecture.md` | They need a member that inspects or changes messages. |
+| No node can tell whether its neighbor started a request | requirements | The manual promises this for message fields only. `threat-model.md` reports that a guard can tell from timing, though it sees no key. |
+| A member without the publisher key gets no chunk stored; tunnels are replaced whether or not a node reads | `threat-model.md`, `architecture.md` | They need a member that inspects or changes messages. |
 | Per-source limits and shares, the native memory limit, delays under overload | `protocol.md`, `transport.md`, `architecture.md` | They need a flooding member or a node's internal state. |
-| Routing, repair traffic and a hot file at 40,000 nodes | requirements | 100 nodes cannot show them. |
+| Routing, repair traffic, a hot file, 14 TB, 4,000 fetches a second and the 99% at 40,000 nodes | requirements | 100 nodes cannot show them. The only real run of that size, on an older build, missed the 99%: see `full-scale.md`. |
+| A 300 MB video; the figures for latency, CPU time and memory; the 99% on the `mixed` profile | requirements, `performance.md`, `home-networks.md` | They are the authors' measurements. The history checker's files have at most 1 MB. |
+| Repair's share of the uplink; eviction only after 12 other copies; a full file system | `storage.md`, `chunk-store.md` | Not run. Only a network in which every quota was exceeded was checked. |
 | The browser page, NAT traversal, UPnP, systemd, the release archive, expiry after hours | `reading.md`, `home-networks.md`, `volunteering.md` | Not run |
 | The scrub's rate, its 30-day coverage and the pause between full passes | `storage.md` | They need hours, or gigabytes in each store. |
 | The size test against a liar, its peak's half-life, and an even split with 16 or more nodes on each side | `storage.md` | They need a lying member, hours, or a larger second cluster. |
 | The 2 s limit in a node's first 15 s | `http-api.md` | The tested node had no tunnel, and refused at once. The checker applies only the 5 s limit. |
+| The timeout shrinks by at most 2 s, and only while the node is short of CPU time | `http-api.md` | A client cannot tell that timeout from another early 503. |
 | The upload limit; the Java library beyond its example | `home-networks.md`, `library.md` | Not run |
 | Parity replaces missing chunks; the states `recoverable` and `lost` of `check` | `publishing.md` | Not run |
 | A directory of 1,000,000 entries; a file that changes during `put` yields no link; a publisher's name never replaces a file | `publishing.md`, `library.md` | Not run |
@@ -315,7 +320,48 @@ builds at once, with each cluster confined to two cores that other work used too
 Late answers became 28 times rarer and did not disappear. Both builds refused most requests at this overload, and neither gave a wrong answer.
 
 The authors then ran run 4's command at b819a2d with run 11's seed, at loads of 25 to 164. All nine checks held, and the slowest of 16,679 fetches at nodes
-that were not paused took 4.71 s. **That run is shorter than run 11 and not independent, so the full check has not passed at this commit.**
+that were not paused took 4.71 s. That run is shorter than run 11 and not independent. Run 12 is the full check of this fix.
+
+### Run 12: run 11 repeated, after the fix
+
+    bin/zircon cluster up --dir DIR --nodes 100 --profile reference --join-rate 2    # commit 2e11a42, the code of b819a2d
+    bin/zircon history run --dir DIR --seed 294738031
+
+The checker, its limits and the seed are those of run 11. A soak of another 100 processes shared the host, confined to 12 of its 32
+cores, and the load includes it.
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 90 | 1,370 of 1,370 | 675 | 127 of 127 |
+| A fifth killed | 43 | 1,319 of 1,319 | 1,160 | 121 of 121 |
+| Their restart with old disks, and after | 53 | 1,867 of 1,867 | 725 | 174 of 174 |
+| A fifth paused, and after | 43 | 2,284 of 2,284 | 1,256 | 212 of 212 |
+| A fifth cut off for 10 minutes, and after | 40 | 11,600 of 11,600 | 1,161 | 1,072 of 1,072 |
+| A fifth restarted with empty disks, and after | 33 | 1,847 of 1,847 | 1,713 | 170 of 170 |
+| All killed and restarted, and after | 109 | 1,400 of 1,400 | 746 | 123 of 123 |
+| A tenth replaced each minute, ten times, and after | 48 | 13,907 of 13,907 | 1,265 | 1,248 of 1,248 |
+| Read-back | | 3,481 of 3,481 chunks, 174 of 174 files | 701 | |
+
+**All nine checks held**, in the only run at this commit. A separate script recomputed the following from the history. As a control,
+it found the late answer in the history of run 11.
+
+| Measure | Result |
+|---|---|
+| Slowest of 53,882 chunk fetches at nodes that were not paused | 4.75 s, a 503 during `restart-all` |
+| Slowest of 93 fetches in the 15 s after SIGCONT | 2.10 s |
+| 404 for an acknowledged item; wrong bytes | None of 6,795 answers with 404; none |
+| Availability at healthy nodes, in the worst minute | 100%: all 39,075 fetches succeeded within 5 s |
+| Fewest copies at the acknowledgement | 12, and 3,454 of 3,481 chunks had exactly 12 |
+| Fewest copies at the end, by hashing every slot of the last 100 nodes | 12, as the checker counted. The same holds for all 5,712 stored keys, which include the files' chunks. |
+| Read-back | Every item at the first attempt |
+
+The 200 logs have only start messages, and no warning or error. The cut-off side served 1,335 of 2,600 fetches, and aborted one file
+after a correct prefix. It refused 230 chunk inserts. It acknowledged 8 pending ones, and denied one absent key, only after the partition healed.
+Its refusals took 4.60 s at the median, 0.1 s less than the timeout in `http-api.md`.
+
+The slowest answer came under conditions like those of run 11's late one: the load was 87 to 98, and the cores were under 1% idle.
+The highest load of `restart-all` was 109, against 120. Run 11 had one late answer in 54,235, and run 10 passed without the fix, so this
+run does not measure the fix's gain by itself.
 
 ## The check of the manual
 
@@ -494,3 +540,16 @@ suggests that most of that delay was the checker's. The conditions differ, since
 These late answers and the one of run 11 all came from saturated cores. Whether a node was waiting for a core or working through its
 own queue of events was not measured. `http-api.md` now says that the deadline needs CPU time, and [the timeout follows the lag](#a-timeout-that-follows-the-lag).
 The rule `answer-within-5-s` has no such exception.
+
+## The wording of the 5 s limit
+
+The requirements, the README, the changelog and the user and design pages of `docs/` were listed again at 2e11a42, beside run 12.
+
+**The wording of `http-api.md` was accepted as consistent with the requirements.** They ask that 99% of fetches finish within 5 s,
+and allow a retryable refusal of the rest without a deadline. So a limit for every answer promises more, even with its exceptions.
+There are two reservations:
+
+- The requirements make no exception for CPU time. An early 503 keeps the deadline and still counts against the 99%, which
+  [20 nodes on 2 cores missed](#the-overloaded-run-with-a-light-client).
+- The page says that a node answers late if it "suddenly gets no CPU time". The authors' runs at b819a2d had
+  [4 to 7 late answers each](#a-timeout-that-follows-the-lag) under sustained overload, so the exception may be wider than the page says.
