@@ -61,6 +61,10 @@ final class PutCommand extends TransferCommand {
         } else {
             getOutput().println(report.link());
         }
+        // System.out hides a full disk or a closed pipe, and nothing else records the link.
+        if (System.out.checkError()) {
+            throw new IOException("cannot write to standard output; the content is saved as " + report.link());
+        }
         return ExitCode.SUCCESS;
     }
 

@@ -95,6 +95,22 @@ class TransferCommandsTest {
     }
 
     @Test
+    void linkThatCannotBeWrittenIsInTheError() throws Exception {
+        Process process = startProcess("put", "-", "--data-dir", publisherDirectory);
+        process.getInputStream().close();
+        try (OutputStream input = process.getOutputStream()) {
+            input.write("text".getBytes(UTF_8));
+        }
+        assertThat(process.waitFor()).isOne();
+        String error = Files.readString(directory.resolve("stderr"));
+        assertThat(error).contains("cannot write to standard output");
+        String link = error.substring(error.indexOf("zircon://"));
+        assertThat(runProcess(link, "get", "-", "-o", "-", "--data-dir", readerDirectory)
+                        .getOutput())
+                .isEqualTo("text");
+    }
+
+    @Test
     void failuresGiveOneLineAndTheDocumentedExitCode() throws Exception {
         String absentLink = new FileLink(new ChunkKey(1, 2, 3, 4), new FileKey(5, 6, 7, 8)).toUri();
         assertFailure(3, "not found", "get", absentLink);
@@ -116,18 +132,21 @@ class TransferCommandsTest {
         assertThat(outcome.stdout()).isEmpty();
     }
 
-    private Outcome runProcess(String stdin, String... arguments) throws IOException, InterruptedException {
-        Path stderrFile = directory.resolve("stderr");
+    private Process startProcess(String... arguments) throws IOException {
         ProcessBuilder builder = NodeJvm.createProcessBuilder(
                         List.of(), ZirconCommand.class.getName(), List.of(arguments))
                 .directory(directory.toFile())
-                .redirectError(stderrFile.toFile());
+                .redirectError(directory.resolve("stderr").toFile());
         builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
-        Process process = builder.start();
+        return builder.start();
+    }
+
+    private Outcome runProcess(String stdin, String... arguments) throws IOException, InterruptedException {
+        Process process = startProcess(arguments);
         try (OutputStream input = process.getOutputStream()) {
             input.write(stdin.getBytes(UTF_8));
         }
         byte[] stdout = process.getInputStream().readAllBytes();
-        return new Outcome(process.waitFor(), stdout, Files.readString(stderrFile));
+        return new Outcome(process.waitFor(), stdout, Files.readString(directory.resolve("stderr")));
     }
 }

@@ -162,6 +162,8 @@ public final class LocalSource {
                     return null;
                 }
                 currentEntry = remainingEntries.next();
+                // Opening a pipe that has replaced the file would block.
+                requireUnchanged(currentEntry, currentEntry.sizeBytes());
                 currentFile = Files.newInputStream(currentEntry.path(), LinkOption.NOFOLLOW_LINKS);
                 currentOffset = 0;
             }
@@ -181,7 +183,11 @@ public final class LocalSource {
         private void finishFile(Entry entry) throws IOException {
             currentFile.close();
             currentEntry = null;
-            if (currentOffset != entry.sizeBytes()
+            requireUnchanged(entry, currentOffset);
+        }
+
+        private static void requireUnchanged(Entry entry, long sizeBytes) throws IOException {
+            if (sizeBytes != entry.sizeBytes()
                     || !Files.getLastModifiedTime(entry.path()).equals(entry.modifiedTime())
                     || !readChangeTime(entry.path()).equals(entry.changeTime())) {
                 throw new IOException(entry.path() + ": changed during the upload");

@@ -31,8 +31,8 @@ enum Diagnosis {
                     + " its UDP port in your router or set --port-mapping upnp, and allow the port in your firewall."),
     DISK_FULL(
             "info",
-            "The donated disk space is full, so this node covers fewer keys. Nothing is lost; raise 'storage' to hold"
-                    + " more."),
+            "The quota or the file system is full, so this node covers fewer keys. Nothing is lost. To hold more, raise"
+                    + " 'storage', or free disk space if the capacity shown is far below it."),
     JOINING("info", "Joining the network, which needs at least 16 reachable nodes."),
     CATCHING_UP("info", "Catching up with its neighbors on which chunks it should hold. No action is needed."),
     NO_TUNNELS("info", "Building tunnels. Fetches answer retry-later until one is ready.");
