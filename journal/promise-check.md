@@ -27,8 +27,9 @@ the manual and the commands' help, without reading the core, the node, the simul
 | An interrupted run does not pass | `history-checker.md` | `complete-run` |
 | The k copies are in the key's neighborhood | requirements | Only indirectly: other nodes find them |
 
-The [first](#the-check-of-the-manual), [second](#the-second-check-of-the-manual), [third](#the-third-check-of-the-manual) and
-[fourth](#the-fourth-check-of-the-manual) checks of the manual cover further promises once, without load. No check covers these:
+The [first](#the-check-of-the-manual), [second](#the-second-check-of-the-manual), [third](#the-third-check-of-the-manual),
+[fourth](#the-fourth-check-of-the-manual), [fifth](#the-fifth-check-of-the-manual) and [sixth](#the-sixth-check-of-the-manual) checks of the manual
+cover further promises once, without load. No check covers these:
 
 | Promise | Source | Why not |
 |---|---|---|
@@ -40,16 +41,12 @@ The [first](#the-check-of-the-manual), [second](#the-second-check-of-the-manual)
 | Per-source limits and shares, the native memory limit, delays under overload | `protocol.md`, `transport.md`, `architecture.md` | They need a flooding member or a node's internal state. |
 | Routing, repair traffic, a hot file, 14 TB, 4,000 fetches a second and the 99% at 40,000 nodes | requirements | 100 nodes cannot show them. The only real run of that size, on an older build, missed the 99%: see `full-scale.md`. |
 | A 300 MB video; the figures for latency, CPU time and memory; the 99% on the `mixed` profile | requirements, `performance.md`, `home-networks.md` | They are the authors' measurements. The history checker's files have at most 1 MB. |
-| Repair's share of the uplink; eviction only after 12 other copies; a full file system | `storage.md`, `chunk-store.md` | Not run. Only a network in which every quota was exceeded was checked. |
-| The browser page, NAT traversal, UPnP, systemd, the release archive, expiry after hours | `reading.md`, `home-networks.md`, `volunteering.md` | Not run |
+| Repair's share of the uplink; eviction only after 12 other copies | `storage.md`, `chunk-store.md` | Not run. Only a network in which every quota was exceeded was checked. |
+| UPnP, hole punching between two NATs, a running systemd, Safari | `reading.md`, `home-networks.md`, `volunteering.md` | Not run. The authors' `LinuxNatTest` covers the first two. |
 | The scrub's rate, its 30-day coverage and the pause between full passes | `storage.md` | They need hours, or gigabytes in each store. |
 | The size test against a liar, its peak's half-life, and an even split with 16 or more nodes on each side | `storage.md` | They need a lying member, hours, or a larger second cluster. |
 | The 2 s limit in a node's first 15 s | `http-api.md` | The tested node had no tunnel, and refused at once. The checker applies only the 5 s limit. |
 | The timeout shrinks by at most 2 s, and only while the node is short of CPU time | `http-api.md` | A client cannot tell that timeout from another early 503. |
-| The upload limit; the Java library beyond its example | `home-networks.md`, `library.md` | Not run |
-| Parity replaces missing chunks; the states `recoverable` and `lost` of `check` | `publishing.md` | Not run |
-| A directory of 1,000,000 entries; a file that changes during `put` yields no link; a publisher's name never replaces a file | `publishing.md`, `library.md` | Not run |
-| Address changes, clock jumps and IPv6 | `home-networks.md` | Not run |
 | A node never answers its own fetch from its store or cache; the effects of one lying neighbor | `architecture.md`, `storage.md` | They need a member that inspects or changes messages. |
 | 15% churn an hour, and a loss that is spread over an afternoon | requirements | The faults here are faster, and a run lasts 35 minutes. |
 
@@ -553,3 +550,98 @@ There are two reservations:
   [20 nodes on 2 cores missed](#the-overloaded-run-with-a-light-client).
 - The page says that a node answers late if it "suddenly gets no CPU time". The authors' runs at b819a2d had
   [4 to 7 late answers each](#a-timeout-that-follows-the-lag) under sustained overload, so the exception may be wider than the page says.
+
+## The fifth check of the manual
+
+The rows that were marked "Not run" were checked at 2e11a42, with the release archive. The network had 20 nodes in 4 processes on 6 cores,
+with `--path-cache 0` and no added delay or loss. Single nodes joined from other network namespaces. Every completed download was compared
+with its source. **Three promises are broken**: a changed file can yield a link, long paths lower the directory limit, and a host with
+two addresses may be unreachable.
+
+| Promise | Source | Method and result |
+|---|---|---|
+| Parity replaces missing chunks; `recoverable` and `lost` | `publishing.md` | Chosen chunks of 12 links were deleted from every store of the stopped cluster. The 5 links within the parity's capacity, one of which lacked an index block, were `recoverable` and gave the right bytes. Five beyond it were `lost`. Those, and the two without a root or a listing, gave exit code 3 and no output file. |
+| `intact` means that every chunk has a replica | `publishing.md` | **Only for data chunks.** A file without the 4 parity chunks of one stripe has the row `intact`, with 9 replicas. The summary says `Recoverable`. |
+| A file that changes during `put` yields no link | `publishing.md` | **Broken in 3 of 12 cases.** Overwriting, appending, truncating, replacing and deleting gave an error in 9 cases. An overwrite that restores the modification time, and a writer with a shared `mmap`, each gave exit code 0 and **a mixture of old and new bytes**. A change to a file that had been read completely gave a link to the old version. |
+| A publisher's name never replaces anything | `library.md` | 10 of 10 collisions exit with 2 and keep the existing entry: files, directories, symbolic links, and a file created during the download. An explicit path replaces a file. Six crafted links, with `..`, an absolute path or conflicting entries, were refused. |
+| A directory may have 1,000,000 entries, with names in any script | `publishing.md` | Holds for paths of 13 bytes: `put` took 30 s, `get` 24 s and `check` 32 s, on tmpfs. One more entry is refused. **Broken for Cyrillic paths of 78 characters**, or 131 bytes: `put` exits with 2, since the page table needs 1,250,045 bytes and may have 1,048,576. |
+| The Java library | `library.md` | Right bytes for 320 chunks from 64 threads, 8 boundary sizes, 50 ranges of a recoverable file, a resumed download, and an embedded node with `FileService`. Every row of the error table was provoked. `toString()` omits links and keys. |
+| The release archive needs no Java | `volunteering.md` | Built by `bin/package`, and unpacked to a path with spaces and a non-ASCII letter. A node with an empty environment, apart from `HOME`, `PATH` and libfaketime, ran on the archive's runtime. `put`, `get`, `check`, `open` and `status` work. |
+| Sign-in | `reading.md` | In headless Chromium, the address works once, a new tab stays signed in, and signing out ends the session. Through the API, a code worked after 290 s, and another got 403 after 310 s. |
+| The page shows and saves content | `reading.md` | Text, HTML, SVG, PDF and a collection of 1,000,000 files are shown, and the filter ignores case and accents. A name with HTML characters appears literally. Five seeks in a 45 MB video took 0.08 to 0.81 s. Five saved files had the right bytes. Each of five wrong links got an error that names the cause. |
+| A shown file contacts no other host | `reading.md` | A listener on another port got no request from an HTML and an SVG file with scripts, images, a frame and CSS imports, and no script ran. |
+| `--upload-limit` covers every datagram | `home-networks.md` | At `200kB/s`, during a `put` of 8 MB, a capture of 13,470 datagrams with their IP headers shows at most 200.3 kB/s in any 10 s and 203.1 kB/s in any second. |
+| The address changes | `home-networks.md` | After each of 3 changes, the first fetch succeeded within 0.5 to 2.9 s, and so did all 60. The node was `direct` again and its chunk count never fell. Peers listed its last two addresses with one ring location. |
+| The wall clock jumps | `home-networks.md` | Under libfaketime, one node's offset changed to -40 years, +80 years, -1 day and 0. All 40 fetches succeeded, and no tunnel broke. |
+| IPv6 | `home-networks.md` | A network of 16 IPv6 nodes served a dual-stack reader and an IPv6-only volunteer. An IPv4-only reader exits with 75 after 45 s. `network init` refuses seeds of both families. |
+| The default `listen` address works | `home-networks.md` | **Broken on a host with two addresses of one family**, in IPv4 and IPv6. A seed replies from the kernel's preferred address, so a node that dials the other one gets no link and reports `no_peers`. The preferred address works, and so does `--listen` with the dialed one, which was tried in IPv4. The IPv6 and NAT rows first failed with the same symptom, and passed once the route named the source address. |
+| NAT | `home-networks.md` | Behind an nftables router, a node was `hole_punch` and ready after 8 s. With random ports it was `none`, ready after 11 s, and explained why. Both published and fetched. |
+
+These errors are unclear:
+
+- `get` of a directory with one lost file says "this file" without its path, and delivers none of the readable files.
+- When **Save** fails on a lost file, the page shows no error, only "Fetched and verified 2.2 MB of 4.9 MB".
+- The stream of `ZirconClient.open` ends in a plain `IOException`, "Premature EOF", on a lost file. `Downloader` reports `NOT_FOUND`.
+- `open(target, 5, Long.MAX_VALUE - 1)` fails with "the node's response lacks the header Content-Range".
+- `cluster up --host fd66::1` reports an invalid `HOST:PORT`. The address needs brackets.
+- `library.md` does not name the packages of `TransferException` and `ZirconNode`, or the option `--enable-native-access=ALL-UNNAMED`,
+  without which an embedded node prints a warning.
+
+### What was changed
+
+| Finding | Change |
+|---|---|
+| A changed file | `put` also compares `ctime` (997f38d). A shared `mmap` updates no timestamp, so the manual now excepts it. A second read would detect it, but would stall the upload of a large file past the node's idle timeout. |
+| A directory with a lost file | The error names the file. Its test found **a false not-found**: `get` of an intact subdirectory read through up to 1 MiB before it, and failed if those bytes were lost (997f38d). |
+| **Save** | A ticket reports why its latest read failed, and the page shows that (bce6e63). |
+| Long paths | The limit stays, since it bounds what a hostile listing makes a reader hold. The manual states it, and the error gives a remedy (e394ee5). |
+| Two addresses | A seed binds the address that its invite names (a65fb53). Netty cannot set the source address of a datagram, and a dialer that accepted another source would still fail behind NAT. |
+| The row `intact`; the library | The manual was corrected, and the overflow fixed. |
+
+## The sixth check of the manual
+
+The fixes after the fifth check, and most of what it left uncovered, were checked at a65fb53. The network had 16 nodes in 2 processes on
+6 cores, with `--path-cache 0` and no added delay or loss. Single nodes joined it, and pairs of nodes tested the seed's address. Every
+completed download was compared with its source, except one that the last unclear error describes. None had wrong bytes or a false
+not-found. **It found four defects**: `put` can lose its link and exit with 0, a silent resolver delays the start of a node with several
+addresses, some seeds with two addresses are still unreachable, and `put` can block on a pipe.
+
+| Promise | Source | Method and result |
+|---|---|---|
+| `put` prints the link | `publishing.md` | **Broken when stdout fails.** `put FILE > /dev/full` exits with 0 and prints no error, so the link is lost. So do `put --json`, `put` with stdout closed, and `network invite`. `get -o -` exits with 1. |
+| A file that changes during `put` yields no link | `publishing.md` | 17 changes gave an error, among them 3 overwrites that restore the modification time, and 3 renames over the file while `put` was paused. A change to a file that had been read, and one rename at an unknown offset, gave a link to the old version. **Replacing a directory's unread file with a named pipe blocks `put`**; it was killed after 25 s. |
+| The directory limit | `publishing.md` | With Cyrillic paths, `put` and `get` work for 1,000,000 entries of 115 bytes, 250,000 of 230, 62,500 of 460, 15,625 of 920 and 976 of 3,680. `put` exits with 2 and names the limit for 1,000,000 of 120 bytes, 300,000 of 230, 80,000 of 460, 20,000 of 920 and 1,300 of 3,680. |
+| `check` rows; a directory with a lost file | `publishing.md` | Chunks of 7 links were deleted from every store. For the 6 that were checked, rows, summaries and exit codes match the manual. `get` of a directory exits with 3 and names the first lost file. All 16 intact files and subdirectories that were tried were readable, before and after the lost bytes. |
+| The page explains a failed **Save** | `http-api.md` | In Chromium and Firefox, 4 of 4 lost files gave "The transfer stopped" with the cause. The next, recoverable file had the right bytes and no error. |
+| The Java library | `library.md` | Of 19 ranges, most with `Long.MAX_VALUE` or near it, 9 gave the right bytes and 10 an error that names the cause. The example runs. Opening the rest of a lost file gives a `TransferException`. An embedded node prints no warning. |
+| A seed with two addresses is reachable | `starting-a-network.md` | Holds in 11 setups: IPv4 and IPv6, literals and host names, an address label, another subnet, an explicit wildcard `--listen`, and another seed that does not resolve. **The joining node gets no link in 4**: the invite's address is on `lo`; the seed's own hosts file maps its name to 127.0.1.1; the name does not resolve at the seed; or it has both addresses there, and the joining node dials the second. |
+| A volunteer with several addresses | `volunteering.md` | With two addresses of each family, it listens on all, was `direct` and ready after 5 s, and fetched. **With a resolver that never answers and 4 seed names, it starts after 42 s**, and logs no reason. One IPv4 and two IPv6 addresses give 43 s, for a reader too. With one address of each family it takes 2.4 s, and with a closed resolver port 2.9 s. |
+| Tickets end after 2 idle hours, and sessions after 12 | `reading.md` | A preloaded library advanced one node's wall and monotonic clocks. A ticket worked after 118 idle minutes, twice in a row, and got 403 after 121. A session worked after 717 and 718, and got 401 after 721. Under libfaketime, the first two ticket results were the same, but then the event loop stayed in a timed wait. |
+| Audio; Firefox | `reading.md` | Headless Chromium and Firefox ESR 153 play and seek MP3, Vorbis, Opus, FLAC, WAV, AAC and WebM video, and open text, HTML, PNG, PDF and a collection. A listener got no request from an HTML file with a script, an image and a CSS import. |
+| History and cache hold no link, name or content | `reading.md` | After those 11 files, no file of either profile contained the link, the names or the documents' text, in UTF-8 or UTF-16, while the browser ran or after it closed. Firefox's session files were decompressed first. The history has the node's address, the title and the used sign-in code. |
+| The systemd unit | `volunteering.md` | `systemd-analyze verify` passes. `ExecStart` ran twice from the release archive, under a user id without an account, `HOME` or capabilities, with a read-only `/opt` and a `noexec` state directory. The node was ready, served `status` and `get`, and exited with 143. A bad invite gives 2. |
+| Repeating resumes | `cli.md` | Right bytes after Ctrl-C in `put` and `get`, `kill -9` in `get` of directories, a node restart during either, a full output disk, and a change to the file between two runs of `put`. A node restart ends the command with 1. A second `get` of one link into the same directory is refused; into another, it works. |
+| Pasted links | `formats/files.md` | 12 forms with quotes, brackets, line breaks, mail quoting, capitals or a byte order mark work as an argument and on stdin. |
+| A volunteer's disk is full | `volunteering.md` | The node logs the disk error, still fetches, and starts again on the full disk. Started once more with free space, it has capacity again. |
+
+These errors are unclear:
+
+- When the file system is full, a node with `storage = "20GB"` shows "0 B of 0 B" and advises to raise `storage`, which cannot help.
+- `get` onto a full disk says only "No space left on device", without a path.
+- If a directory's file becomes a symbolic link during `put`, the error is "Too many levels of symbolic links", without a path.
+- Without an audio device, Firefox fails to play audio, and the page blames the format or the network.
+- On stdin, `LINK/a/`, a line break and `y` download the directory `a`, with exit code 0. As an argument, they give exit code 3.
+
+These parts remain uncovered:
+
+| Promise | Source |
+|---|---|
+| UPnP; hole punching between two NATs; an IPv6-only host in an IPv4 network | `home-networks.md` |
+| A seed whose address changes; a seed with two addresses in a network of 16 nodes | `starting-a-network.md` |
+| The unit under a running systemd, with its sandbox options and restarts | `volunteering.md` |
+| What the page shows once its session has expired; Safari; browsers with a window | `reading.md` |
+
+Commit 1f2b48c makes `put` fail with the link in its error, and compare a file's timestamps before it opens it. A seed's name lookups
+now run in parallel for at most 1 s; a65fb53 had introduced that delay. An address on `lo` counts too, and for the other three setups
+the manual names `--listen` and one address per name. The advice for a full file system was corrected. `network invite` is unchanged,
+since its invites are in the authority's directory, and so are the other three unclear errors.
