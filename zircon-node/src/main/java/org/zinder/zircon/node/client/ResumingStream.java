@@ -49,14 +49,8 @@ final class ResumingStream implements AutoCloseable {
         }
         long skipBytes = newOffset - offset;
         offset = newOffset;
-        if (skipBytes >= 0 && skipBytes <= MAX_SKIP_BYTES && newOffset + length <= endOffset) {
-            try {
-                content.body().skipNBytes(skipBytes);
-            } catch (IOException aborted) {
-                // The skipped bytes may be lost, so they are not requested again.
-                reopenAfterDelay(Duration.ZERO);
-            }
-        } else {
+        boolean isNear = skipBytes >= 0 && skipBytes <= MAX_SKIP_BYTES && newOffset + length <= endOffset;
+        if (!isNear || !trySkip(skipBytes)) {
             endOffset = newOffset + length;
             reopen();
         }
@@ -82,6 +76,16 @@ final class ResumingStream implements AutoCloseable {
     @Override
     public void close() throws IOException {
         content.close();
+    }
+
+    /** The skipped bytes may be lost, so they get no retry. After a failure the body's position is unknown. */
+    private boolean trySkip(long skipBytes) {
+        try {
+            content.body().skipNBytes(skipBytes);
+            return true;
+        } catch (IOException aborted) {
+            return false;
+        }
     }
 
     private int readWithRetries(int length) throws IOException {
