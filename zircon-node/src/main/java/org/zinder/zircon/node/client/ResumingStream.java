@@ -25,6 +25,9 @@ final class ResumingStream implements AutoCloseable {
     private long offset;
     private long endOffset;
 
+    /** False from a failed read or skip until the next request, because the body's position is then unknown. */
+    private boolean isBodyAtOffset = true;
+
     ResumingStream(ZirconClient client, LinkTarget target, long offset, long length) throws IOException {
         this.client = client;
         this.target = target;
@@ -49,8 +52,9 @@ final class ResumingStream implements AutoCloseable {
         }
         long skipBytes = newOffset - offset;
         offset = newOffset;
-        boolean isNear = skipBytes >= 0 && skipBytes <= MAX_SKIP_BYTES && newOffset + length <= endOffset;
-        if (!isNear || !trySkip(skipBytes)) {
+        if (skipBytes >= 0 && skipBytes <= MAX_SKIP_BYTES && newOffset + length <= endOffset) {
+            isBodyAtOffset = isBodyAtOffset && trySkip(skipBytes);
+        } else {
             endOffset = newOffset + length;
             reopen();
         }
@@ -78,7 +82,7 @@ final class ResumingStream implements AutoCloseable {
         content.close();
     }
 
-    /** The skipped bytes may be lost, so they get no retry. After a failure the body's position is unknown. */
+    /** The skipped bytes may be lost, so they are never requested again. */
     private boolean trySkip(long skipBytes) {
         try {
             content.body().skipNBytes(skipBytes);
@@ -90,16 +94,19 @@ final class ResumingStream implements AutoCloseable {
 
     private int readWithRetries(int length) throws IOException {
         for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                return content.body().read(buffer, 0, length);
-            } catch (IOException aborted) {
-                if (attemptCount == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
-                    throw new TransferException(
-                            TransferException.Reason.RETRY_LATER,
-                            "the download made no progress in " + attemptCount + " attempts");
+            if (isBodyAtOffset) {
+                try {
+                    return content.body().read(buffer, 0, length);
+                } catch (IOException aborted) {
+                    isBodyAtOffset = false;
                 }
-                reopenAfterDelay(RETRY_DELAY.multipliedBy(attemptCount - 1L));
             }
+            if (attemptCount == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
+                throw new TransferException(
+                        TransferException.Reason.RETRY_LATER,
+                        "the download made no progress in " + attemptCount + " attempts");
+            }
+            reopenAfterDelay(RETRY_DELAY.multipliedBy(attemptCount - 1L));
         }
     }
 
@@ -111,7 +118,6 @@ final class ResumingStream implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the download was interrupted");
         } catch (TransferException e) {
-            // After retry-later the aborted body stays current, so the next read fails and counts as an attempt.
             if (e.getReason() != TransferException.Reason.RETRY_LATER) {
                 throw e;
             }
@@ -122,6 +128,7 @@ final class ResumingStream implements AutoCloseable {
     private void reopen() throws IOException {
         RemoteContent previous = content;
         content = client.open(target, offset, endOffset - offset);
+        isBodyAtOffset = true;
         previous.close();
     }
 }

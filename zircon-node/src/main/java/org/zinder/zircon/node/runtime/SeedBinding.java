@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.runtime;
 
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -8,36 +9,60 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.identity.Invite;
 
 /**
  * Selects a seed's listen address. A wildcard socket replies from the address that the kernel prefers, which a node
  * that dialed another address of the host never accepts. Other nodes advertise the preferred address.
  */
 final class SeedBinding {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SeedBinding.class);
+
     /** Bounds the delay of the start while the resolver does not answer. */
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
     private SeedBinding() {}
 
     /** The first seed that is one of this host's several addresses of a family, or else {@code configured}. */
-    static InetSocketAddress selectListenAddress(InetSocketAddress configured, List<InetSocketAddress> seeds)
-            throws SocketException {
-        if (configured.isUnresolved() || !configured.getAddress().isAnyLocalAddress()) {
+    static InetSocketAddress selectListenAddress(InetSocketAddress configured, Invite invite) {
+        boolean isWildcard =
+                !configured.isUnresolved() && configured.getAddress().isAnyLocalAddress();
+        List<InetAddress> candidates =
+                isWildcard && invite.getMember().role() != Role.READER ? listCandidates() : List.of();
+        if (candidates.isEmpty()) {
             return configured;
         }
-        List<InetAddress> localAddresses = NetworkInterface.networkInterfaces()
-                .flatMap(NetworkInterface::inetAddresses)
-                .filter(address -> !address.isLoopbackAddress() && !address.isLinkLocalAddress())
-                .toList();
-        List<CompletableFuture<InetSocketAddress>> lookups = seeds.stream()
+        List<CompletableFuture<InetSocketAddress>> lookups = invite.getSeeds().stream()
                 .filter(seed -> seed.getPort() == configured.getPort())
                 .map(SeedBinding::startLookup)
                 .toList();
         return lookups.stream()
                 .map(CompletableFuture::join)
-                .filter(seed -> !seed.isUnresolved() && isOneOfSeveral(seed.getAddress(), localAddresses))
+                .filter(seed -> !seed.isUnresolved() && candidates.contains(seed.getAddress()))
+                .filter(seed -> canBind(seed.getAddress()))
                 .findFirst()
                 .orElse(configured);
+    }
+
+    /** The routable addresses of each family of which this host has more than one. */
+    private static List<InetAddress> listCandidates() {
+        try {
+            List<InetAddress> addresses = NetworkInterface.networkInterfaces()
+                    .flatMap(NetworkInterface::inetAddresses)
+                    .filter(address -> !address.isLoopbackAddress() && !address.isLinkLocalAddress())
+                    .toList();
+            return addresses.stream()
+                    .filter(address -> addresses.stream()
+                                    .filter(address.getClass()::isInstance)
+                                    .count()
+                            > 1)
+                    .toList();
+        } catch (SocketException noInterfaceIsUp) {
+            return List.of();
+        }
     }
 
     private static CompletableFuture<InetSocketAddress> startLookup(InetSocketAddress seed) {
@@ -47,11 +72,15 @@ final class SeedBinding {
                 .completeOnTimeout(seed, LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private static boolean isOneOfSeveral(InetAddress address, List<InetAddress> localAddresses) {
-        return localAddresses.contains(address)
-                && localAddresses.stream()
-                                .filter(address.getClass()::isInstance)
-                                .count()
-                        > 1;
+    /** An IPv6 address is listed while it is still tentative. */
+    private static boolean canBind(InetAddress address) {
+        try (DatagramSocket _ = new DatagramSocket(0, address)) {
+            return true;
+        } catch (SocketException e) {
+            LOGGER.warn(
+                    "The seed address {} is not usable yet; restart this node if others cannot join through it",
+                    address.getHostAddress());
+            return false;
+        }
     }
 }

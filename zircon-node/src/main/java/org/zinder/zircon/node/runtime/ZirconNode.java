@@ -171,7 +171,7 @@ public final class ZirconNode implements AutoCloseable {
         if (config.uploadBytesPerSecond() != NodeConfig.NO_UPLOAD_LIMIT) {
             options = options.withUploadLimit(config.uploadBytesPerSecond());
         }
-        InetSocketAddress address = SeedBinding.selectListenAddress(config.listenAddress(), invite.getSeeds());
+        InetSocketAddress address = SeedBinding.selectListenAddress(config.listenAddress(), invite);
         try {
             return QuicTransport.bind(loop.getEventLoop(), address, invite.getCredentials(), options);
         } catch (BindException exception) {

@@ -143,6 +143,23 @@ class ClientTest {
                 .hasContent("text");
     }
 
+    @Test
+    void refusedRequestAfterAnAbortedSkipIsRepeated() throws IOException {
+        Files.write(input.resolve("a.txt"), createContent(20 * BLOCK_BYTES));
+        Files.writeString(Files.createDirectory(input.resolve("b")).resolve("c.txt"), "text");
+        FileLink link = uploadPath(input).link();
+        List<ChunkKey> keys = network.getInsertedKeys();
+        // A request fetches the chunk of c.txt at most twice, so the request after the skip is refused.
+        AtomicInteger remainingFailures = new AtomicInteger(4);
+        network.setFetchHandler(key -> keys.subList(5, 20).contains(key)
+                        || (key.equals(keys.get(20)) && remainingFailures.getAndDecrement() > 0)
+                ? CompletableFuture.completedFuture(FetchResult.RETRY_LATER)
+                : network.answerFetch(key));
+        assertThat(downloader.download(new LinkTarget(link, "b"), output).path().resolve("c.txt"))
+                .hasContent("text");
+        assertThat(remainingFailures).hasNegativeValue();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {DirectoryIndex.HEADER_BYTES, 100})
     void directoryWhosePageTableExceedsItsContentIsMalformed(int sizeBytes) {
