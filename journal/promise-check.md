@@ -28,26 +28,29 @@ the manual and the commands' help, without reading the core, the node, the simul
 | The k copies are in the key's neighborhood | requirements | Only indirectly: other nodes find them |
 
 The [first](#the-check-of-the-manual), [second](#the-second-check-of-the-manual), [third](#the-third-check-of-the-manual),
-[fourth](#the-fourth-check-of-the-manual), [fifth](#the-fifth-check-of-the-manual) and [sixth](#the-sixth-check-of-the-manual) checks of the manual
-cover further promises once, without load. No check covers these:
+[fourth](#the-fourth-check-of-the-manual), [fifth](#the-fifth-check-of-the-manual), [sixth](#the-sixth-check-of-the-manual) and
+[seventh](#the-seventh-check-of-the-manual) checks of the manual cover further promises once, without load.
+No check covers these:
 
 | Promise | Source | Why not |
 |---|---|---|
-| Saved chunks survive a power loss | `volunteering.md` | SIGKILL keeps the page cache. Only the order of fsync and acknowledgement was checked. |
+| Saved chunks survive a power loss | `volunteering.md` | SIGKILL keeps the page cache. Only the order of fsync and acknowledgement was checked. The authors' test in `full-scale.md` used an older build. |
 | No node holds both the requester's address and the serving node | requirements | Only a necessary condition was checked, in heap dumps. `zircon audit` is the authors' check. |
 | No field reveals the reader; cache timing; one malicious member; logs name no per-request peer | `threat-model.md`, `architecture.md` | They need a member that inspects or changes messages. |
 | No node can tell whether its neighbor started a request | requirements | The manual promises this for message fields only. `threat-model.md` reports that a guard can tell from timing, though it sees no key. |
 | A member without the publisher key gets no chunk stored; tunnels are replaced whether or not a node reads | `threat-model.md`, `architecture.md` | They need a member that inspects or changes messages. |
 | Per-source limits and shares, the native memory limit, delays under overload | `protocol.md`, `transport.md`, `architecture.md` | They need a flooding member or a node's internal state. |
-| Routing, repair traffic, a hot file, 14 TB, 4,000 fetches a second and the 99% at 40,000 nodes | requirements | 100 nodes cannot show them. The only real run of that size, on an older build, missed the 99%: see `full-scale.md`. |
+| Routing, repair traffic, a hot file, 14 TB, 4,000 fetches a second, 200 files an hour and the 99% at 40,000 nodes | requirements | 100 nodes cannot show them. The only real run of that size, on an older build, missed the 99%: see `full-scale.md`. |
 | A 300 MB video; the figures for latency, CPU time and memory; the 99% on the `mixed` profile | requirements, `performance.md`, `home-networks.md` | They are the authors' measurements. The history checker's files have at most 1 MB. |
 | Repair's share of the uplink; eviction only after 12 other copies | `storage.md`, `chunk-store.md` | Not run. Only a network in which every quota was exceeded was checked. |
-| UPnP, hole punching between two NATs, a running systemd, Safari | `reading.md`, `home-networks.md`, `volunteering.md` | Not run. The authors' `LinuxNatTest` covers the first two. |
+| UPnP, hole punching between two NATs, a running systemd, Safari | `reading.md`, `home-networks.md`, `volunteering.md` | Not run. The authors' `LinuxNatTest` covers the first two, UPnP with a mock gateway. |
 | The scrub's rate, its 30-day coverage and the pause between full passes | `storage.md` | They need hours, or gigabytes in each store. |
 | The size test against a liar, its peak's half-life, and an even split with 16 or more nodes on each side | `storage.md` | They need a lying member, hours, or a larger second cluster. |
 | The 2 s limit in a node's first 15 s | `http-api.md` | The tested node had no tunnel, and refused at once. The checker applies only the 5 s limit. |
 | The timeout shrinks by at most 2 s, and only while the node is short of CPU time | `http-api.md` | A client cannot tell that timeout from another early 503. |
 | A node never answers its own fetch from its store or cache; the effects of one lying neighbor | `architecture.md`, `storage.md` | They need a member that inspects or changes messages. |
+| No option turns an invariant off | `architecture.md` | The history checker ran only with the nodes' default options, apart from `--path-cache 0`. |
+| Stores of 5 to 50 GB; resuming after an hour; hand-back of distant copies | requirements, `storage.md`, `home-networks.md` | A store holds under 1,000 chunks here on average, and a pause lasts a minute. Hand-back was not observed. The manual has the authors' figures for the first two. |
 | 15% churn an hour, and a loss that is spread over an afternoon | requirements | The faults here are faster, and a run lasts 35 minutes. |
 
 ## How a black box sees k copies
@@ -360,6 +363,45 @@ The slowest answer came under conditions like those of run 11's late one: the lo
 The highest load of `restart-all` was 109, against 120. Run 11 had one late answer in 54,235, and run 10 passed without the fix, so this
 run does not measure the fix's gain by itself.
 
+### Run 13: all scenarios at full length, with a new seed
+
+    bin/zircon cluster up --dir DIR --nodes 100 --profile reference --join-rate 2    # commit 813b30d, the code of 1f2b48c
+    bin/zircon history run --dir DIR --seed 719724159                                # drawn at random, once
+
+The load includes a soak of another 100 processes, confined to 12 of the host's 32 cores, and the seventh check of the manual, on 6 cores
+under `nice`.
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 55 | 1,363 of 1,363 | 668 | 126 of 126 |
+| A fifth killed | 32 | 1,318 of 1,318 | 1,016 | 119 of 119 |
+| Their restart with old disks, and after | 26 | 1,883 of 1,883 | 714 | 171 of 171 |
+| A fifth paused, and after | 22 | 2,261 of 2,261 | 1,407 | 195 of 195 |
+| A fifth cut off for 10 minutes, and after | 25 | 11,575 of 11,575 | 1,275 | 1,061 of 1,061 |
+| A fifth restarted with empty disks, and after | 35 | 1,826 of 1,826 | 1,600 | 164 of 164 |
+| All killed and restarted, and after | 120 | 1,390 of 1,390 | 713 | 126 of 126 |
+| A tenth replaced each minute, ten times, and after | 55 | 13,892 of 13,892 | 1,208 | 1,273 of 1,273 |
+| Read-back | | 3,463 of 3,463 chunks, 180 of 180 files | 762 | |
+
+**All nine checks held**, in the only run at this commit. The script of run 12 recomputed the following, after the same control.
+
+| Measure | Result |
+|---|---|
+| Slowest of 53,874 chunk fetches at nodes that were not paused | 4.79 s, a 503 during `restart-all`, at a load of 92 to 111 with the cores under 2% idle |
+| Slowest of 104 fetches in the 15 s after SIGCONT | 2.01 s |
+| 404 for an acknowledged item; wrong bytes | None of 6,834 answers with 404; none |
+| Availability at healthy nodes, in the worst minute | 100%: all 38,971 fetches succeeded within 5 s |
+| Fewest copies at the acknowledgement | 12, and 3,407 of 3,463 chunks had exactly 12 |
+| Fewest copies at the end, by hashing every slot of the last 100 nodes | 12, as the checker counted, and likewise for all 5,810 stored keys |
+| Read-back | Every item at the first attempt |
+
+The 200 logs have only start messages. The cut-off side served 1,471 of 2,603 fetches, and refused 244 chunk inserts. It acknowledged
+8 pending chunks and one file, and denied two keys that were not saved, only after the partition healed. No body was aborted, so this
+run did not exercise that promise.
+
+**Commits 8c778b2 and e163b7a came after the run had started.** They change how a directory download skips bytes, and how a seed selects
+its listen address. The history checker has not run on them.
+
 ## The check of the manual
 
 The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
@@ -548,8 +590,9 @@ There are two reservations:
 
 - The requirements make no exception for CPU time. An early 503 keeps the deadline and still counts against the 99%, which
   [20 nodes on 2 cores missed](#the-overloaded-run-with-a-light-client).
-- The page says that a node answers late if it "suddenly gets no CPU time". The authors' runs at b819a2d had
-  [4 to 7 late answers each](#a-timeout-that-follows-the-lag) under sustained overload, so the exception may be wider than the page says.
+- The page said that a node answers late if it "suddenly gets no CPU time". The authors' runs at b819a2d had
+  [4 to 7 late answers each](#a-timeout-that-follows-the-lag) under sustained overload, so that exception was too narrow.
+  The page now says that a node that is "starved of CPU time can answer late".
 
 ## The fifth check of the manual
 
@@ -643,5 +686,23 @@ These parts remain uncovered:
 
 Commit 1f2b48c makes `put` fail with the link in its error, and compare a file's timestamps before it opens it. A seed's name lookups
 now run in parallel for at most 1 s; a65fb53 had introduced that delay. An address on `lo` counts too, and for the other three setups
-the manual names `--listen` and one address per name. The advice for a full file system was corrected. `network invite` is unchanged,
-since its invites are in the authority's directory, and so are the other three unclear errors.
+the manual names `--listen` and one address per name. The advice for a full file system now names disk space.
+`network invite` is unchanged, since its invites are in the authority's directory, and so are the other three unclear errors.
+
+## The seventh check of the manual
+
+The requirements, the README, the changelog and the user and design pages of `docs/` were listed again at 813b30d, beside run 13. The
+fixes of 1f2b48c were checked on 16 nodes, with `--path-cache 0`, and pairs of nodes tested the seed's address. **The four defects are
+fixed or have a remedy in the manual that works. Freeing disk space does not end `disk_full` promptly.**
+
+| Promise | Source | Method and result |
+|---|---|---|
+| If stdout fails, `put` exits with 1 and its error contains the link | `publishing.md` | 7 of 7 cases: `/dev/full` for a file, a directory, stdin and `--json`; a closed stdout; a broken pipe; a full file system. Each link gave the right bytes. `network invite`, `check`, `status` and `open` exit with 0 and print no error with `/dev/full`. |
+| A file that changes during `put` yields no link | `publishing.md` | 19 of 19 changes gave an error with the path, among them 4 replacements by a named pipe and one by a symbolic link. A change to a file that had been read gave a link to the old version. Repeating `put` after `chmod` works. |
+| A silent resolver does not block the start | | With 4 or 16 seed names, the API started after 3.1 to 3.3 s in 6 setups, against 2.5 s with a closed resolver port. |
+| A seed with two addresses is reachable | `starting-a-network.md` | Holds in 14 setups with the default `listen` address or a wildcard, now with the address on `lo` too. The other three of the sixth check still get no link by default, as documented, and work with `--listen`. **A seed whose name resolves after 1.5 s needs `--listen` too**, and logs no reason; 0.5 s works. Since e163b7a the page states the limit of 1 s. |
+| Freeing disk space ends `disk_full` | `volunteering.md` | `status` and the log now name the file system. Nodes started on an 8 MB tmpfs, which then grew to 2 GiB, showed the new capacity. **One kept `disk_full` and stored nothing for 18 minutes**, and then recovered, probably at its 20-minute maintenance. Another had not recovered after 3.5 minutes. A restart ended it for one node within 20 s, and for its neighbor within 30 s. Both then stored chunks. Fetches at a full node gave the right bytes. |
+
+The scripts for the resolver and the seed's address were repeated unchanged at e163b7a. All 24 pairs had the same result, and the starts
+took 2.5 to 3.8 s. The changed skipping in directory downloads was not checked. The diff of 8c778b2 and e163b7a was read by mistake,
+after run 13 had ended and all test scripts had been written. No other implementation was read.
