@@ -42,6 +42,7 @@ No check covers these:
 | Per-source limits and shares, the native memory limit, delays under overload | `protocol.md`, `transport.md`, `architecture.md` | They need a flooding member or a node's internal state. |
 | Routing, repair traffic, a hot file, 14 TB, 4,000 fetches a second, 200 files an hour and the 99% at 40,000 nodes | requirements | 100 nodes cannot show them. The only real run of that size, on an older build, missed the 99%: see `full-scale.md`. |
 | A 300 MB video; the figures for latency, CPU time and memory; the 99% on the `mixed` profile | requirements, `performance.md`, `home-networks.md` | They are the authors' measurements. The history checker's files have at most 1 MB. |
+| Directories while nodes fail under load; the skipping in directory downloads since 8c778b2 | `publishing.md`, `http-api.md` | The history checker publishes only chunks and single files. The checks of the manual downloaded directories with earlier builds. |
 | Repair's share of the uplink; eviction only after 12 other copies | `storage.md`, `chunk-store.md` | Not run. Only a network in which every quota was exceeded was checked. |
 | UPnP, hole punching between two NATs, a running systemd, Safari | `reading.md`, `home-networks.md`, `volunteering.md` | Not run. The authors' `LinuxNatTest` covers the first two, UPnP with a mock gateway. |
 | The scrub's rate, its 30-day coverage and the pause between full passes | `storage.md` | They need hours, or gigabytes in each store. |
@@ -400,7 +401,46 @@ The 200 logs have only start messages. The cut-off side served 1,471 of 2,603 fe
 run did not exercise that promise.
 
 **Commits 8c778b2 and e163b7a came after the run had started.** They change how a directory download skips bytes, and how a seed selects
-its listen address. The history checker has not run on them.
+its listen address. Run 14 includes them.
+
+### Run 14: all scenarios at full length, at the final commit
+
+    bin/zircon cluster up --dir DIR --nodes 100 --profile reference --join-rate 2    # commit e163b7a
+    bin/zircon history run --dir DIR --seed 236741352                                # drawn at random, once
+
+The load includes about 20 other Java processes.
+
+| Phase | Load | Fetches within 5 s | p99, ms | Inserts at healthy nodes |
+|---|---|---|---|---|
+| No fault | 47 | 1,377 of 1,377 | 651 | 128 of 128 |
+| A fifth killed | 44 | 1,325 of 1,325 | 976 | 122 of 122 |
+| Their restart with old disks, and after | 37 | 1,772 of 1,772 | 682 | 159 of 159 |
+| A fifth paused, and after | 20 | 2,307 of 2,307 | 989 | 209 of 209 |
+| A fifth cut off for 10 minutes, and after | 15 | 11,643 of 11,643 | 1,178 | 1,062 of 1,062 |
+| A fifth restarted with empty disks, and after | 17 | 1,827 of 1,827 | 1,639 | 170 of 170 |
+| All killed and restarted, and after | 86 | 1,389 of 1,389 | 727 | 125 of 125 |
+| A tenth replaced each minute, ten times, and after | 33 | 13,973 of 13,973 | 1,200 | 1,271 of 1,271 |
+| Read-back | | 3,451 of 3,451 chunks, 177 of 177 files | 720 | |
+
+**All nine checks held**, in the only run at this commit. The script of run 12 recomputed the following. As a control, it found all five
+defects planted in a copy of run 13's history: a late answer, a false 404, wrong bytes, 11 copies and a failed read-back.
+
+| Measure | Result |
+|---|---|
+| Slowest of 53,670 chunk fetches at nodes that were not paused | 4.67 s, a 503 during `restart-all`, with the cores under 2% idle |
+| Slowest of 104 fetches in the 15 s after SIGCONT | 2.04 s |
+| 404 for an acknowledged item; wrong bytes | None of 7,097 answers with 404; none |
+| Availability at healthy nodes, in the worst minute | 100%: all 39,064 fetches succeeded within 5 s |
+| Fewest copies at the acknowledgement | 12, and 3,386 of 3,451 chunks had exactly 12 |
+| Fewest copies at the end, by hashing every slot of the last 100 nodes | 12, as the checker counted, and likewise for all 5,579 stored keys |
+| Read-back | Every item at the first attempt |
+
+The 200 logs have only start messages. The cut-off side served 1,298 of 2,542 fetches, aborted 14 file or range responses after a correct
+prefix, and refused 239 chunk inserts. It acknowledged 11 pending chunks and one file, and answered 404 four times for keys that were not
+saved, only after the partition healed.
+
+The load peaked at 86, against 120 in run 11, which had a late answer. The checker downloads no directory, and its nodes listen on
+127.0.0.1. So this run tests neither the changed skipping nor a seed's choice among several addresses.
 
 ## The check of the manual
 
