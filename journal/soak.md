@@ -1,8 +1,8 @@
 # Soak
 
 Do memory, descriptors and threads stay flat under load and churn? Descriptors and threads did. Memory did not, until
-the heap was collected periodically. [Run C](#run-c-a-full-hour) has that fix. What still grows is
-[mostly the state of open links](#run-e-the-growth-belongs-to-open-links).
+the heap was collected periodically. [Run C](#run-c-a-full-hour) has that fix. **Native memory still grows by 1 to 2 MiB an hour, and
+[no run has shown a limit](#run-g-the-growth-continues-without-the-jit).**
 
 Runs A and B had 100 node processes on one 8-core VM, and read `/proc` of each process every minute.
 
@@ -98,5 +98,44 @@ The largest of the 57 that were never probed ended at 136 MiB.
 | 6,000 dials and closes | No growth after the first fifth |
 | After minute 135, ten nodes were paused for 22 s, which closes all their links | Their `malloc` memory in use fell from a median of 28.0 to 23.2 MiB, 90 s after they resumed. Other nodes had used 23.3 MiB at minute 12. |
 
-So the process does not leak it: the memory returns when the links close. My reading is that each link's queues keep the size of their largest burst, and that
+So the memory returns when the links close. My reading was that each link's queues keep the size of their largest burst, and that
 under a light load it takes hours until every link has had one. No run has shown the limit that this predicts. At 256 MiB of native memory a node closes links.
+
+## Run F: 22 times the peak load
+
+If the growth were queues that keep their largest size, a heavy load would fill them at once and then leave memory flat. Commit b819a2d ran
+run C's command with `--duration 100m --document-rate 1 --documents 10`, confined to 12 cores. It fetched 1.4 million chunks through
+22 crashes. Apart from 7 requests that lost their own node, none was refused or failed, and all 4,310 items were read back.
+
+| Ten minutes from | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Resident MiB, mean of all processes | 130.5 | 135.1 | 136.6 | 137.0 | 137.3 | 137.5 | 137.9 | 138.7 | 138.7 | 139.3 |
+| The largest, sampled every 10 s | 150 | 152 | 154 | 157 | 155 | 155 | 155 | 157 | 158 | 158 |
+
+The medians of descriptors and threads stayed at 28 and 25 from minute 5. `malloc` reached 29 MiB within 25 minutes, more than in all of run E, so
+the queues did fill. **Memory still rose by 2.3 MiB in the last hour.** In the 81 to 90 processes that had not crashed, the slopes of that hour were 1.6 MiB for `malloc`,
+0.5 for compiled code, 0.2 for the heap and 0.4 for other mappings.
+
+Three of 21 readings of `smaps` had one process at 215 to 337 MiB. One had the descriptors of another program, so its id had been reused. The other two probably
+counted the heap repeatedly while it was resized: the first exceeded `-Xmx`, and no process had a `VmHWM` above 157 MiB five minutes later.
+
+## Run G: the growth continues without the JIT
+
+Commit e163b7a ran 20 processes on `reference` without churn. They have at most a fifth of the links, and each node got twice the load of run F.
+
+    bin/zircon bench run --dir DIR --duration 6m --cold-rate 4 --zipf-rate 4 --document-rate 0.4 --insert-rate 0.2    # six times
+
+After the first repetition, `jcmd Compiler.directives_add` excluded every method from compilation in ten processes. After each, `jcmd` read
+`GC.class_histogram`, `System.native_heap_info` and `Compiler.codecache` of the idle nodes. The figures are means of ten processes, in MiB.
+
+| Repetition | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| `malloc` in use, with the JIT | 22.03 | 22.68 | 23.04 | 23.37 | 23.50 | 23.89 |
+| The same without it | 22.27 | 22.51 | 22.73 | 22.84 | 22.98 | 23.16 |
+| Live heap, without it | 9.77 | 10.09 | 10.14 | 10.16 | 10.19 | 10.20 |
+
+The live heap levels off, and the JIT causes half of the early native growth. **The rest is about 1.5 MiB an hour and hardly slows**, although these few
+links should have filled their queues. So run E's reading does not explain it. Its profile also fits a queue of quiche that is never drained while its link is open.
+
+The effect of the probes themselves was not controlled. The next experiments are the same run without load, which separates growth by time from growth by
+request, and a `nativemem` profile of a process without the JIT. If a link's state is unbounded, a maximum age for links would bound it.
