@@ -137,5 +137,20 @@ After the first repetition, `jcmd Compiler.directives_add` excluded every method
 The live heap levels off, and the JIT causes half of the early native growth. **The rest is about 1.5 MiB an hour and hardly slows**, although these few
 links should have filled their queues. So run E's reading does not explain it. Its profile also fits a queue of quiche that is never drained while its link is open.
 
-The effect of the probes themselves was not controlled. The next experiments are the same run without load, which separates growth by time from growth by
-request, and a `nativemem` profile of a process without the JIT. If a link's state is unbounded, a maximum age for links would bound it.
+## Run H: the growth follows the traffic
+
+Three clusters like run G's ran at once, with `--duration 120s --document-rate 1`, and with the JIT stopped in all processes after the first repetition.
+One then had no load, and one was built with CUBIC in place of BBR. The figures are MiB of `malloc` in use, as means of 20 processes.
+
+| Repetition | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Idle after the first | 21.02 | 20.98 | 20.97 | 20.98 | 20.99 |
+| BBR | 20.67 | 21.13 | 21.30 | 21.40 | 21.51 |
+| CUBIC | 20.84 | 21.40 | 21.56 | 21.80 | 21.97 |
+
+In these 10 minutes, neither time nor the probes added memory, and the growth was not particular to BBR. The last steps of runs G and H are both about 100 bytes for each
+chunk that a node fetches. If that is linear, it is 0.03 MiB an hour at the peak load, so most of run E's growth would be the JIT and queues that fill. The loaded
+nodes' live heap also rose, from 9.7 to 10.3 MiB, near the level at which it stopped in run G.
+
+The allocation has not been identified. The next experiment is a `nativemem` profile of a loaded process without the JIT. If a link's state is unbounded, a maximum
+age for links would bound it.
