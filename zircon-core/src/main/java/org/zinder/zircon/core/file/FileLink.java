@@ -2,6 +2,7 @@ package org.zinder.zircon.core.file;
 
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.zinder.zircon.core.model.ChunkKey;
 
@@ -30,6 +31,15 @@ public record FileLink(ChunkKey rootKey, FileKey fileKey) {
         if (bytes.length != SIZE_BYTES || buffer.getInt(CHECKED_BYTES) != computeChecksum(bytes)) {
             throw new IllegalArgumentException("the link is damaged: its checksum does not match");
         }
+        return fromBytes(Arrays.copyOf(bytes, CHECKED_BYTES));
+    }
+
+    /** Decodes the result of {@link #toBytes}, or throws {@link IllegalArgumentException}. */
+    public static FileLink fromBytes(byte[] bytes) {
+        if (bytes.length != CHECKED_BYTES) {
+            throw new IllegalArgumentException("a link has " + CHECKED_BYTES + " bytes, got " + bytes.length);
+        }
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
         byte version = buffer.get();
         if (version != VERSION) {
             throw new IllegalArgumentException(
@@ -38,10 +48,16 @@ public record FileLink(ChunkKey rootKey, FileKey fileKey) {
         return new FileLink(ChunkKey.read(buffer), FileKey.read(buffer));
     }
 
+    /** The version and the keys, without a checksum. */
+    public byte[] toBytes() {
+        return fileKey.write(rootKey.write(ByteBuffer.allocate(CHECKED_BYTES).put(VERSION)))
+                .array();
+    }
+
     /** The link without its scheme, as used in HTTP paths. */
     public String getId() {
-        ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES).put(VERSION);
-        fileKey.write(rootKey.write(buffer)).putInt(computeChecksum(buffer.array()));
+        ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES).put(toBytes());
+        buffer.putInt(computeChecksum(buffer.array()));
         return new BigInteger(buffer.array()).toString(RADIX);
     }
 
