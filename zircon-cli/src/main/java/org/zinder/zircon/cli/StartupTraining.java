@@ -9,10 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.zinder.zircon.core.client.ChunkSession;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -95,8 +95,8 @@ final class StartupTraining {
         }
 
         @Override
-        public CompletableFuture<Answer> countReplicas(ChunkKey key) {
-            return CompletableFuture.completedFuture(FetchResult.RETRY_LATER);
+        public CompletableFuture<OptionalInt> countReplicas(ChunkKey key) {
+            return CompletableFuture.completedFuture(OptionalInt.empty());
         }
 
         @Override

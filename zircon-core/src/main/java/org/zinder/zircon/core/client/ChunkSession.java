@@ -1,8 +1,8 @@
 package org.zinder.zircon.core.client;
 
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -20,10 +20,10 @@ public interface ChunkSession {
     Cancellable insert(Chunk chunk, Consumer<Boolean> callback);
 
     /**
-     * Counts the copies in the three colors that this node may contact, which hold three quarters of the replicas. The
-     * answer is {@link Answer.ReplicaCount} or {@link FetchResult.RetryLater}.
+     * Counts the verified copies in the three colors that this node may contact, which hold three quarters of the
+     * replicas. The count is 0 only with the evidence of a not-found answer. An empty result means retry later.
      */
-    Cancellable countReplicas(ChunkKey key, Consumer<Answer> callback);
+    Cancellable countReplicas(ChunkKey key, Consumer<OptionalInt> callback);
 
     /** Cancels the pending requests and releases the tunnels. */
     void close();

@@ -10,7 +10,7 @@ import org.zinder.zircon.core.model.StampedChunk;
 
 /**
  * An insert over a path of one color, and then a count of its copies over the other two. No node is on both paths, so
- * one liar cannot acknowledge a chunk that has fewer than k copies ({@code ack-after-k}).
+ * one liar cannot acknowledge a chunk that lacks k copies, spread over all colors ({@code ack-after-k}).
  */
 final class ConfirmedInsert implements Cancellable {
     private static final int MAX_ROUNDS = 4;
@@ -50,7 +50,7 @@ final class ConfirmedInsert implements Cancellable {
     }
 
     private boolean isSaved(Answer answer) {
-        return answer instanceof Answer.ReplicaCount(int count) && count >= replicaCount;
+        return answer instanceof Answer.ReplicaCount count && count.isSufficient(replicaCount);
     }
 
     private void onInserted(Answer answer, ColorSet insertColors) {

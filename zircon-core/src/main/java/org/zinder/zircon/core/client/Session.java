@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -76,15 +77,10 @@ final class Session implements ChunkSession {
     }
 
     @Override
-    public Cancellable countReplicas(ChunkKey key, Consumer<Answer> callback) {
-        ColorSet colors = getRoutableColors();
-        Task.Plan plan = new Task.Plan(
-                new Operation.CountReplicas(key, colors),
-                Task.Path.ANY_EXIT,
-                colors,
-                Long.MAX_VALUE,
-                Answer.ReplicaCount.class::isInstance);
-        return startTask(plan, (answer, _) -> callback.accept(answer));
+    public Cancellable countReplicas(ChunkKey key, Consumer<OptionalInt> callback) {
+        ConfirmedCount count = new ConfirmedCount(this, key, callback);
+        count.start();
+        return count;
     }
 
     @Override
@@ -172,8 +168,8 @@ final class Session implements ChunkSession {
     private boolean trySend(Task task) {
         Tunnel tunnel = TunnelSelector.selectTunnel(client.getPool().getTunnels(), this, task);
         if (tunnel == null
-                || (task.getOperation() instanceof Operation.CountReplicas
-                        && !task.isConfirmation()
+                || (task.getOperation() instanceof Operation.CountReplicas count
+                        && !count.polledColors().equals(ColorSet.ALL)
                         && tunnel.getAttemptCount() >= MAX_OPEN_COUNTS_PER_TUNNEL)) {
             return false;
         }

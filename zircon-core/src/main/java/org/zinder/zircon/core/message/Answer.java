@@ -1,6 +1,8 @@
 package org.zinder.zircon.core.message;
 
 import java.util.List;
+import java.util.function.Function;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
 
@@ -8,8 +10,35 @@ import org.zinder.zircon.core.model.Opaque;
 public sealed interface Answer
         permits FetchResult, Answer.ReplicaCount, Answer.Contacts, Answer.TunnelOpened, Answer.Outcome, StorageAnswer {
 
-    /** The number of distinct nodes in a key's neighborhood that confirmed a durable copy. */
-    record ReplicaCount(int count) implements Answer {}
+    /** The distinct nodes in a key's neighborhood that confirmed a durable copy, by the index of their color. */
+    record ReplicaCount(List<Integer> colorCounts) implements Answer {
+        public ReplicaCount {
+            if (colorCounts.size() != Color.COUNT) {
+                throw new IllegalArgumentException("colorCounts must have 4 elements, got " + colorCounts.size());
+            }
+        }
+
+        public static ReplicaCount of(Function<Color, Integer> counter) {
+            return new ReplicaCount(Color.ALL.stream().map(counter).toList());
+        }
+
+        public int getTotal() {
+            return colorCounts.stream().mapToInt(Integer::intValue).sum();
+        }
+
+        /**
+         * Whether there are k copies that a reader of any color can use ({@code ack-after-k}). She cannot read from her
+         * own color, and one liar can hide another. So every color needs a copy, and may fill in for one more.
+         */
+        public boolean isSufficient(int replicaCount) {
+            int maxColorCount = replicaCount / Color.COUNT + 1;
+            return !colorCounts.contains(0)
+                    && colorCounts.stream()
+                                    .mapToInt(count -> Math.min(count, maxColorCount))
+                                    .sum()
+                            >= replicaCount;
+        }
+    }
 
     /** The ring neighbors of the answering node. */
     record Contacts(List<Contact> contacts) implements Answer {}

@@ -13,6 +13,9 @@ public sealed interface StorageQuery extends Query {
     /** Asks what the receiver knows of a key. The answer is a {@link StorageAnswer.KeyState}. */
     record Probe(ChunkKey key) implements StorageQuery {}
 
+    /** As {@link Probe}, but the receiver reads and hashes its copy first, so a corrupt one does not count. */
+    record Verify(ChunkKey key) implements StorageQuery {}
+
     /** Part of a fetch. The answer is {@link FetchResult.Found}, or {@code UNKNOWN} without a copy. */
     record Read(ChunkKey key) implements StorageQuery {}
 

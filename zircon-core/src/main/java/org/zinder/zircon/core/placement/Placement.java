@@ -60,7 +60,7 @@ public final class Placement {
     public long selectRecipients(long holders, long excluded) {
         long candidates = covering & ~excluded;
         long selected = addClosest(holders & covering, candidates, view.getColorQuota(), Integer.MAX_VALUE);
-        return addClosest(selected, candidates, Integer.MAX_VALUE, view.getReplicaCount()) & ~holders;
+        return addClosest(selected, candidates, view.getColorQuota() + 1, view.getReplicaCount()) & ~holders;
     }
 
     /**

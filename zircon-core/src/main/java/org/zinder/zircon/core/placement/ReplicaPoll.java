@@ -3,15 +3,17 @@ package org.zinder.zircon.core.placement;
 import java.time.Duration;
 import java.util.function.Predicate;
 import org.zinder.zircon.core.link.Neighbor;
+import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
 
-/** Asks nodes for the state of one key, and reports those whose state satisfies a predicate. */
+/** Asks nodes to verify their copies of one key, and reports those whose state satisfies a predicate. */
 public final class ReplicaPoll {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
-    private final int sufficientCount;
+    private final NeighborView view;
     private final Callback callback;
     private long awaited;
     private long confirmed;
@@ -22,9 +24,9 @@ public final class ReplicaPoll {
         void accept(long confirmedNodes);
     }
 
-    private ReplicaPoll(long awaited, int sufficientCount, Callback callback) {
+    private ReplicaPoll(long awaited, NeighborView view, Callback callback) {
         this.awaited = awaited;
-        this.sufficientCount = sufficientCount;
+        this.view = view;
         this.callback = callback;
     }
 
@@ -36,9 +38,8 @@ public final class ReplicaPoll {
             ChunkKey key,
             Predicate<KeyState> isConfirmation,
             Callback callback) {
-        ReplicaPoll poll =
-                new ReplicaPoll(nodes & ~view.selectNodes(Neighbor::isSuspected), view.getReplicaCount(), callback);
-        StorageQuery probe = new StorageQuery.Probe(key);
+        ReplicaPoll poll = new ReplicaPoll(nodes & ~view.selectNodes(Neighbor::isSuspected), view, callback);
+        StorageQuery probe = new StorageQuery.Verify(key);
         NodeSets.forEach(
                 nodes,
                 index -> client.request(view, index, probe, PROBE_TIMEOUT, answer -> {
@@ -51,8 +52,12 @@ public final class ReplicaPoll {
         poll.finishIfDecided();
     }
 
+    public static Answer.ReplicaCount countByColor(NeighborView view, long nodes) {
+        return Answer.ReplicaCount.of(color -> Long.bitCount(nodes & view.getNodes(ColorSet.of(color))));
+    }
+
     private void finishIfDecided() {
-        if (!finished && (awaited == 0 || Long.bitCount(confirmed) >= sufficientCount)) {
+        if (!finished && (awaited == 0 || countByColor(view, confirmed).isSufficient(view.getReplicaCount()))) {
             finished = true;
             callback.accept(confirmed);
         }

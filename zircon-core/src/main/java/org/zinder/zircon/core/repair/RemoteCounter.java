@@ -37,6 +37,6 @@ record RemoteCounter(RepairContext context, boolean committedOnly) {
                         new Operation.CountReplicas(key, colors, committedOnly),
                         colors,
                         answer -> callback.accept(
-                                answer instanceof Answer.ReplicaCount(int count) ? count : UNKNOWN_COUNT));
+                                answer instanceof Answer.ReplicaCount count ? count.getTotal() : UNKNOWN_COUNT));
     }
 }

@@ -1,7 +1,7 @@
 package org.zinder.zircon.core.storage;
 
 import java.time.Duration;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.Answer;
@@ -12,6 +12,7 @@ import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSets;
 import org.zinder.zircon.core.placement.Placement;
+import org.zinder.zircon.core.placement.ReplicaPoll;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
@@ -29,7 +30,7 @@ final class InsertCoordinator {
     private final NeighborView view;
     private final Placement placement;
     private final StorageQuery.Store query;
-    private final IntConsumer callback;
+    private final Consumer<Answer.ReplicaCount> callback;
     private final Alarm alarm;
     private final long startedAtNanos;
     private long asked;
@@ -44,7 +45,7 @@ final class InsertCoordinator {
             NeighborClient client,
             NeighborView view,
             StampedChunk stampedChunk,
-            IntConsumer callback) {
+            Consumer<Answer.ReplicaCount> callback) {
         this.scheduler = scheduler;
         this.client = client;
         this.view = view;
@@ -61,7 +62,7 @@ final class InsertCoordinator {
     }
 
     private void advance() {
-        if (Long.bitCount(confirmed) >= view.getReplicaCount()) {
+        if (ReplicaPoll.countByColor(view, confirmed).isSufficient(view.getReplicaCount())) {
             finish();
             return;
         }
@@ -105,6 +106,6 @@ final class InsertCoordinator {
     private void finish() {
         finished = true;
         alarm.cancel();
-        callback.accept(Long.bitCount(confirmed));
+        callback.accept(ReplicaPoll.countByColor(view, confirmed));
     }
 }

@@ -72,6 +72,12 @@ final class QueryHandler {
         }
     }
 
+    void verifyCopy(ChunkKey key, Consumer<Answer> callback) {
+        // An eviction may end between the read and its callback.
+        KeyState storedState = getStoredKeyState(key);
+        readChunk(key, answer -> callback.accept(answer instanceof FetchResult.Found ? storedState : answer));
+    }
+
     void readChunk(ChunkKey key, Consumer<Answer> callback) {
         if (tryStartRead(callback)) {
             host.chunkStore().read(key, stored -> {

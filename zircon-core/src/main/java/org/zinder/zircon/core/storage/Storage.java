@@ -203,12 +203,12 @@ public final class Storage {
                 polled,
                 key,
                 count.committedOnly() ? KeyState.COMMITTED::equals : KeyState::isReplica,
-                holders -> callback.accept(createCountAnswer(key, Long.bitCount(holders))));
+                holders -> callback.accept(createCountAnswer(key, ReplicaPoll.countByColor(view, holders))));
     }
 
     /** The node may have been cut off while it waited for the confirmations. */
-    private Answer createCountAnswer(ChunkKey key, int count) {
-        return isResponsibleFor(key) ? new Answer.ReplicaCount(count) : FetchResult.RETRY_LATER;
+    private Answer createCountAnswer(ChunkKey key, Answer.ReplicaCount count) {
+        return isResponsibleFor(key) ? count : FetchResult.RETRY_LATER;
     }
 
     private boolean isResponsibleFor(ChunkKey key) {
@@ -233,6 +233,7 @@ public final class Storage {
         switch (query) {
             case StorageQuery.Store(StampedChunk stampedChunk) -> handler.storeChunk(stampedChunk, local, callback);
             case StorageQuery.Probe(ChunkKey key) -> handler.probeKey(key, callback);
+            case StorageQuery.Verify(ChunkKey key) -> handler.verifyCopy(key, callback);
             case StorageQuery.Read(ChunkKey key) -> handler.readChunk(key, callback);
             case StorageQuery.Pull _, StorageQuery.Compare _ ->
                 throw new IllegalArgumentException("repair queries are sent to neighbors only");

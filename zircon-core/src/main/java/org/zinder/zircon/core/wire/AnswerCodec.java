@@ -29,8 +29,11 @@ final class AnswerCodec {
             case FetchResult.Found(Chunk chunk) -> writer.writeByte(FOUND).writeChunk(chunk);
             case FetchResult.NotFound() -> writer.writeByte(NOT_FOUND);
             case FetchResult.RetryLater() -> writer.writeByte(RETRY_LATER);
-            case Answer.ReplicaCount(int count) ->
-                writer.writeByte(REPLICA_COUNT).writeByte(count);
+            case Answer.ReplicaCount(List<Integer> colorCounts) -> {
+                writer.writeByte(REPLICA_COUNT);
+                colorCounts.forEach(writer::writeByte);
+                yield writer;
+            }
             case Answer.Contacts(List<Contact> contacts) ->
                 writer.writeByte(CONTACTS).writeList(contacts, WireWriter::writeContact);
             case Answer.TunnelOpened(Opaque handshakeAnswer) ->
@@ -47,7 +50,7 @@ final class AnswerCodec {
             case FOUND -> new FetchResult.Found(reader.readChunk());
             case NOT_FOUND -> FetchResult.NOT_FOUND;
             case RETRY_LATER -> FetchResult.RETRY_LATER;
-            case REPLICA_COUNT -> new Answer.ReplicaCount(reader.readByte());
+            case REPLICA_COUNT -> Answer.ReplicaCount.of(_ -> reader.readByte());
             case CONTACTS -> new Answer.Contacts(reader.readList(MAX_CONTACT_COUNT, WireReader::readContact));
             case TUNNEL_OPENED -> new Answer.TunnelOpened(reader.readOpaque());
             case OUTCOME -> new Answer.Outcome(reader.readBoolean());

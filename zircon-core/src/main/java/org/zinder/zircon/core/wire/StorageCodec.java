@@ -18,6 +18,7 @@ final class StorageCodec {
     private static final int READ = 3;
     private static final int PULL = 4;
     private static final int COMPARE = 5;
+    private static final int VERIFY = 6;
 
     private static final int STORED = 1;
     private static final int COPY = 2;
@@ -33,6 +34,7 @@ final class StorageCodec {
         return switch (query) {
             case StorageQuery.Store(StampedChunk chunk) ->
                 writer.writeByte(STORE).writeStampedChunk(chunk);
+            case StorageQuery.Verify(ChunkKey key) -> writer.writeByte(VERIFY).writeKey(key);
             case StorageQuery.Probe(ChunkKey key) -> writer.writeByte(PROBE).writeKey(key);
             case StorageQuery.Read(ChunkKey key) -> writer.writeByte(READ).writeKey(key);
             case StorageQuery.Pull(ChunkKey key, int priority, boolean critical) ->
@@ -46,6 +48,7 @@ final class StorageCodec {
         int tag = reader.readByte();
         return switch (tag) {
             case STORE -> new StorageQuery.Store(reader.readStampedChunk());
+            case VERIFY -> new StorageQuery.Verify(reader.readKey());
             case PROBE -> new StorageQuery.Probe(reader.readKey());
             case READ -> new StorageQuery.Read(reader.readKey());
             case PULL -> new StorageQuery.Pull(reader.readKey(), reader.readByte(), reader.readBoolean());

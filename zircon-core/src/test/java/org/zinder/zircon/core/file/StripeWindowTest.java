@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -129,7 +129,7 @@ class StripeWindowTest {
         }
 
         @Override
-        public Cancellable countReplicas(ChunkKey key, Consumer<Answer> callback) {
+        public Cancellable countReplicas(ChunkKey key, Consumer<OptionalInt> callback) {
             throw new AssertionError("unexpected count");
         }
 

@@ -59,7 +59,7 @@ class MessageCodecTest {
                         new FetchResult.Found(CHUNK),
                         FetchResult.NOT_FOUND,
                         FetchResult.RETRY_LATER,
-                        new Answer.ReplicaCount(12),
+                        new Answer.ReplicaCount(List.of(4, 3, 3, 2)),
                         new Answer.Contacts(List.of(CONTACT)),
                         new Answer.Outcome(true),
                         new Answer.TunnelOpened(opaque))

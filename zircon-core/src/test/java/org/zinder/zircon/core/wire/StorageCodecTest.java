@@ -35,6 +35,7 @@ class StorageCodecTest {
         Stream.of(
                         new StorageQuery.Store(STAMPED),
                         new StorageQuery.Probe(KEY),
+                        new StorageQuery.Verify(KEY),
                         new StorageQuery.Read(KEY),
                         new StorageQuery.Pull(KEY, 3, true),
                         new StorageQuery.Compare(Arc.WHOLE_RING, new KeySummary(1, -2)))

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.runtime;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +15,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -122,8 +122,8 @@ final class LocalChunkNetwork implements ChunkNetwork {
         }
 
         @Override
-        public CompletableFuture<Answer> countReplicas(ChunkKey key) {
-            return submit(FetchResult.RETRY_LATER, (session, callback) -> session.countReplicas(key, callback));
+        public CompletableFuture<OptionalInt> countReplicas(ChunkKey key) {
+            return submit(OptionalInt.empty(), (session, callback) -> session.countReplicas(key, callback));
         }
 
         @Override

@@ -3,6 +3,7 @@ package org.zinder.zircon.node.transfer;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -39,8 +39,8 @@ final class CallerThreadSession implements ChunkSession {
     }
 
     @Override
-    public Cancellable countReplicas(ChunkKey key, Consumer<Answer> callback) {
-        return register(session.countReplicas(key), FetchResult.RETRY_LATER, callback);
+    public Cancellable countReplicas(ChunkKey key, Consumer<OptionalInt> callback) {
+        return register(session.countReplicas(key), OptionalInt.empty(), callback);
     }
 
     /** Cancels this transfer's requests. The underlying session may serve other transfers and stays open. */

@@ -1,9 +1,9 @@
 package org.zinder.zircon.node.transfer;
 
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.zinder.zircon.core.client.ChunkSession;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -35,7 +35,7 @@ public interface ChunkNetwork {
 
         CompletableFuture<Boolean> insert(Chunk chunk);
 
-        CompletableFuture<Answer> countReplicas(ChunkKey key);
+        CompletableFuture<OptionalInt> countReplicas(ChunkKey key);
 
         @Override
         void close();

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.zinder.zircon.core.file.Stripe;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.model.ChunkKey;
 
 /** The replica counts of the chunks of one stripe. */
@@ -54,9 +53,9 @@ final class ReplicaCensus {
     }
 
     private void requestCount(int index, int attemptCount) {
-        requests.countReplicas(stripe.keys().get(index), answer -> {
-            if (answer instanceof Answer.ReplicaCount(int count)) {
-                recordCount(index, count);
+        requests.countReplicas(stripe.keys().get(index), count -> {
+            if (count.isPresent()) {
+                recordCount(index, count.getAsInt());
             } else if (attemptCount < MAX_ATTEMPTS) {
                 requestCount(index, attemptCount + 1);
             } else {

@@ -22,7 +22,7 @@ class TunnelMessageFuzzTest implements FuzzTarget {
                         new TunnelMessage.Probe(1),
                         new TunnelMessage.Submit(2, new Operation.Fetch(KEY), ColorSet.ALL),
                         new TunnelMessage.Submit(3, new Operation.Insert(STAMPED), ColorSet.ALL),
-                        new TunnelMessage.Result(4, new Answer.ReplicaCount(12)),
+                        new TunnelMessage.Result(4, new Answer.ReplicaCount(List.of(4, 3, 3, 2))),
                         new TunnelMessage.Result(5, new FetchResult.Found(STAMPED.chunk())))
                 .map(TunnelMessageCodec::encode)
                 .toList();

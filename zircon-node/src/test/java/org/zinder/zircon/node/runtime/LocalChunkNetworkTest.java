@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -80,7 +80,7 @@ class LocalChunkNetworkTest {
         }
 
         @Override
-        public Cancellable countReplicas(ChunkKey key, Consumer<Answer> callback) {
+        public Cancellable countReplicas(ChunkKey key, Consumer<OptionalInt> callback) {
             throw new AssertionError("unexpected replica count");
         }
 

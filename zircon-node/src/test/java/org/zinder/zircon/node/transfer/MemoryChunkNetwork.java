@@ -3,6 +3,7 @@ package org.zinder.zircon.node.transfer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,7 +11,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.zinder.zircon.core.client.ChunkSession;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -141,9 +141,9 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
         }
 
         @Override
-        public CompletableFuture<Answer> countReplicas(ChunkKey key) {
-            Answer count = new Answer.ReplicaCount(chunks.containsKey(key) ? REPLICA_COUNT : 0);
-            return CompletableFuture.completedFuture(available ? count : FetchResult.RETRY_LATER);
+        public CompletableFuture<OptionalInt> countReplicas(ChunkKey key) {
+            OptionalInt count = OptionalInt.of(chunks.containsKey(key) ? REPLICA_COUNT : 0);
+            return CompletableFuture.completedFuture(available ? count : OptionalInt.empty());
         }
 
         @Override

@@ -19,6 +19,7 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Opaque;
@@ -121,7 +122,8 @@ final class MaliciousMember implements Interceptor {
 
     private Position findPosition(Query query) {
         return switch (query) {
-            case StorageQuery.Store _, StorageQuery.Probe _, StorageQuery.Read _ -> Position.REPLICA;
+            case StorageQuery.Store _, StorageQuery.Probe _, StorageQuery.Verify _, StorageQuery.Read _ ->
+                Position.REPLICA;
             case Query.Route(Operation.Fetch(ChunkKey key), var _, var _)
             when node.getChunkStore().hasChunk(key) -> Position.REPLICA;
             case Query.Route(Operation.OnChunk operation, ColorSet colors, var _) ->
@@ -218,8 +220,8 @@ final class MaliciousMember implements Interceptor {
             case ACKNOWLEDGE ->
                 switch (request) {
                     case StorageQuery.Store _ -> new StorageAnswer.Stored();
-                    case StorageQuery.Probe _ -> StorageAnswer.KeyState.COMMITTED;
-                    default -> readsChunk ? null : new Answer.ReplicaCount(network.getReplicaCount());
+                    case StorageQuery.Probe _, StorageQuery.Verify _ -> StorageAnswer.KeyState.COMMITTED;
+                    default -> readsChunk ? null : Answer.ReplicaCount.of(_ -> network.getReplicaCount() / Color.COUNT);
                 };
             case DROP, DELAY -> null;
         };

@@ -153,7 +153,7 @@ class MaliciousMemberTest {
                         new StorageQuery.Store(forged),
                         new Query.Route(new Operation.Insert(forged), ColorSet.ALL, 48))) {
                     assertThat(network.<Answer>runRequest(callback -> tap.sendRequest(closest, query, callback)))
-                            .isIn(FetchResult.RETRY_LATER, new Answer.ReplicaCount(0));
+                            .isIn(FetchResult.RETRY_LATER, Answer.ReplicaCount.of(_ -> 0));
                 }
             }
 

@@ -95,7 +95,7 @@ final class MessageGenerator {
                         new FetchResult.Found(new SimulatedChunk(drawKey())));
             case 1 ->
                 drawOneOf(
-                        new Answer.ReplicaCount(drawCount() & 0xff),
+                        Answer.ReplicaCount.of(_ -> drawCount() & 0xff),
                         new Answer.Outcome(random.nextBoolean()),
                         new Answer.TunnelOpened(drawOpaque()));
             case 2 -> new Answer.Contacts(drawList(40, this::drawContact));
@@ -131,6 +131,7 @@ final class MessageGenerator {
                 drawOneOf(
                         new StorageQuery.Store(drawStampedChunk()),
                         new StorageQuery.Probe(drawKey()),
+                        new StorageQuery.Verify(drawKey()),
                         new StorageQuery.Read(drawKey()),
                         new StorageQuery.Pull(drawKey(), random.nextInt(256), random.nextBoolean()));
         };

@@ -109,7 +109,10 @@ class LyingNeighborTest {
         try (Archive archive = new Archive(3, 24)) {
             List<SimulatedNode> nodes = archive.network.getNodes();
             StorageLiar.install(
-                    nodes.get(4), (query, honest) -> query instanceof StorageQuery.Probe ? KeyState.COMMITTED : honest);
+                    nodes.get(4),
+                    (query, honest) -> query instanceof StorageQuery.Probe || query instanceof StorageQuery.Verify
+                            ? KeyState.COMMITTED
+                            : honest);
             nodes.forEach(node -> node.getChunkStore().setFailingWrites(true));
             MemoryChunkStore store = nodes.get(8).getChunkStore();
             for (int count = 0; count < 100; count++) {

@@ -1,10 +1,10 @@
 package org.zinder.zircon.testbed.simulation.scenario;
 
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -25,7 +25,7 @@ record VerifyingSession(ChunkSession delegate, BiConsumer<ChunkKey, FetchResult>
     }
 
     @Override
-    public Cancellable countReplicas(ChunkKey key, Consumer<Answer> callback) {
+    public Cancellable countReplicas(ChunkKey key, Consumer<OptionalInt> callback) {
         return delegate.countReplicas(key, callback);
     }
 

@@ -1,0 +1,69 @@
+package org.zinder.zircon.core.client;
+
+import java.util.OptionalInt;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
+
+/**
+ * Counts the verified copies of a chunk over two paths of disjoint colors, and takes the lower count. One liar can cause
+ * a count of 0 or 1, and so can a neighborhood that has not caught up. A confirmed fetch then decides between them
+ * ({@code no-false-not-found}).
+ */
+final class ConfirmedCount implements Cancellable {
+    private final Session session;
+    private final ChunkKey key;
+    private final Consumer<OptionalInt> callback;
+    private Cancellable pendingStep = () -> {};
+
+    ConfirmedCount(Session session, ChunkKey key, Consumer<OptionalInt> callback) {
+        this.session = session;
+        this.key = key;
+        this.callback = callback;
+    }
+
+    void start() {
+        ColorSet colors = session.getRoutableColors();
+        countCopies(
+                Task.Path.EXIT_COLOR_ONLY,
+                colors,
+                (firstCount, firstColors) -> countCopies(
+                        Task.Path.WITHIN_COLORS,
+                        colors.without(firstColors.toList().getFirst()),
+                        (secondCount, _) -> callback.accept(OptionalInt.of(Math.min(firstCount, secondCount)))));
+    }
+
+    @Override
+    public void cancel() {
+        pendingStep.cancel();
+    }
+
+    private void countCopies(Task.Path path, ColorSet pathColors, BiConsumer<Integer, ColorSet> onSeveralCopies) {
+        Operation.CountReplicas operation = new Operation.CountReplicas(key, session.getRoutableColors());
+        Task.Plan plan =
+                new Task.Plan(operation, path, pathColors, Long.MAX_VALUE, Answer.ReplicaCount.class::isInstance);
+        pendingStep = session.startTask(plan, (answer, colors) -> {
+            if (!(answer instanceof Answer.ReplicaCount count)) {
+                callback.accept(OptionalInt.empty());
+            } else if (count.getTotal() > 1) {
+                onSeveralCopies.accept(count.getTotal(), colors);
+            } else {
+                pendingStep = session.fetch(key, ChunkSession.Urgency.BULK, this::onFetched);
+            }
+        });
+    }
+
+    private void onFetched(FetchResult result) {
+        callback.accept(
+                switch (result) {
+                    case FetchResult.Found _ -> OptionalInt.of(1);
+                    case FetchResult.NotFound _ -> OptionalInt.of(0);
+                    case FetchResult.RetryLater _ -> OptionalInt.empty();
+                });
+    }
+}

@@ -1,0 +1,162 @@
+package org.zinder.zircon.testbed.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.testbed.audit.HostTap;
+import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** An acknowledgement and a replica count need evidence that one member cannot forge. */
+class ReplicaEvidenceTest {
+    private static final int LIAR_INDEX = 21;
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    @Test
+    void insertIsNotAcknowledgedWithCopiesInTwoColorsOnly() {
+        Set<ChunkKey> skewedKeys = new HashSet<>();
+        try (Archive archive = startWithLiar(1, network -> new Interceptor() {
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                if (!(message
+                        instanceof
+                        Message.Request(int id, Query.Route(Operation.Insert(StampedChunk chunk), var _, var _)))) {
+                    protocol.onMessage(message);
+                    return;
+                }
+                skewedKeys.add(chunk.getKey());
+                for (Color color : List.of(Color.GREEN, Color.BLUE)) {
+                    network.getNodes().stream()
+                            .filter(node -> node.getMember().color() == color)
+                            .sorted(Comparator.comparingLong(node -> Locations.getDistance(
+                                    node.getMember().getLocation(),
+                                    chunk.getKey().getLocation())))
+                            .limit(6)
+                            .forEach(node -> node.getChunkStore().putChunk(chunk));
+                }
+                link.send(new Message.Response(id, Answer.ReplicaCount.of(_ -> 3)), TrafficClass.CONTROL);
+            }
+        })) {
+            long liarLocation =
+                    archive.network.getNodes().get(LIAR_INDEX).getMember().getLocation();
+            for (int index = 0; index < 30; index++) {
+                ChunkKey key = new ChunkKey(liarLocation + index, index, 0, 0);
+
+                assertThat(archive.network.insert(archive.drawNode(), new SimulatedChunk(key)))
+                        .isTrue();
+
+                assertThat(archive.listHolders(key))
+                        .extracting(node -> node.getMember().color())
+                        .containsAll(Color.ALL);
+            }
+            assertThat(skewedKeys).hasSizeGreaterThan(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void lyingExitNeitherHidesNorInventsAChunk(int claimedColorCount) {
+        AtomicInteger lieCount = new AtomicInteger();
+        try (Archive archive = startWithLiar(2, _ -> new Interceptor() {
+            @Override
+            public TunnelMessage onSeal(TunnelMessage message) {
+                if (message instanceof TunnelMessage.Result(int id, Answer.ReplicaCount _)) {
+                    lieCount.incrementAndGet();
+                    return new TunnelMessage.Result(id, Answer.ReplicaCount.of(_ -> claimedColorCount));
+                }
+                return message;
+            }
+        })) {
+            archive.preloadChunks(8);
+            List<ChunkKey> absentKeys = Stream.generate(
+                            () -> archive.createChunk().getKey())
+                    .limit(8)
+                    .toList();
+            List<SimulatedNode> nodes = archive.network.getNodes();
+
+            assertThat(countReplicas(archive, nodes, archive.keys)).allMatch(count -> count.orElse(0) > 0);
+            assertThat(countReplicas(archive, nodes, absentKeys)).containsOnly(OptionalInt.of(0));
+            assertThat(lieCount).hasValueGreaterThan(5);
+        }
+    }
+
+    @Test
+    void corruptCopiesDoNotCount() {
+        try (Archive archive = new Archive(3, 24)) {
+            assertThat(archive.insertChunk(archive.drawNode())).isTrue();
+            ChunkKey key = archive.keys.getFirst();
+            assertThat(countReplicas(archive, archive.drawNodes(1), archive.keys))
+                    .allMatch(count -> count.orElse(0) >= 8);
+
+            archive.listHolders(key).forEach(node -> node.getChunkStore().corruptSlot(key));
+
+            assertThat(countReplicas(archive, archive.drawNodes(1), archive.keys))
+                    .allMatch(count -> count.orElse(0) == 0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 112})
+    void savedChunkNeverHasACountOfZeroWhileTheNetworkGrowsEightfold(int joinsPerRound) {
+        try (Archive archive = new Archive(4, 16)) {
+            List<SimulatedNode> firstNodes = archive.drawNodes(2);
+            for (int index = 0; index < 60; index++) {
+                assertThat(archive.insertChunk(archive.drawNode())).isTrue();
+            }
+            for (int round = 0; round < 12; round++) {
+                while (archive.network.getNodes().size() < Math.min(128, 16 + joinsPerRound * (round + 1))) {
+                    archive.network.addNode(Role.VOLUNTEER);
+                }
+                archive.network.runFor(Duration.ofSeconds(3));
+
+                assertThat(countReplicas(archive, firstNodes, archive.keys)).doesNotContain(OptionalInt.of(0));
+            }
+            archive.network.runFor(Duration.ofMinutes(5));
+            assertThat(countReplicas(archive, firstNodes, archive.keys)).allMatch(count -> count.orElse(0) > 1);
+        }
+    }
+
+    private static Archive startWithLiar(long seed, Function<SimulatedNetwork, Interceptor> lie) {
+        return new Archive(
+                seed,
+                48,
+                network -> network.setHostWrapper((node, host) ->
+                        node.getIndex() == LIAR_INDEX ? HostTap.wrapHost(host, lie.apply(network)) : host));
+    }
+
+    private static List<OptionalInt> countReplicas(Archive archive, List<SimulatedNode> clients, List<ChunkKey> keys) {
+        List<OptionalInt> counts = new ArrayList<>();
+        for (SimulatedNode client : clients) {
+            keys.forEach(key -> client.getProtocolNode().getSharedSession().countReplicas(key, counts::add));
+        }
+        assertThat(archive.network.runUntil(() -> counts.size() == clients.size() * keys.size(), TIMEOUT))
+                .isTrue();
+        return counts;
+    }
+}
