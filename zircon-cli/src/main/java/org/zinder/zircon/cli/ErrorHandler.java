@@ -35,7 +35,10 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
     @Override
     public int handleExecutionException(Exception exception, CommandLine command, ParseResult parseResult) {
         CommandException failure = classifyException(exception);
-        printLine(command, getMessage(failure));
+        // After Ctrl-C, a failure is only the effect of stopping the command's own node.
+        if (!ShutdownNotice.isShuttingDown()) {
+            printLine(command, getMessage(failure));
+        }
         if (System.getenv("ZIRCON_DEBUG") != null) {
             exception.printStackTrace(command.getErr());
         }
@@ -74,7 +77,7 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
     }
 
     /** Control characters are replaced, so that text from a file or a peer cannot add lines or escape sequences. */
-    private static void printLine(CommandLine command, String message) {
+    static void printLine(CommandLine command, String message) {
         command.getErr().println("zircon: " + message.replaceAll("\\p{Cc}+", " "));
         command.getErr().flush();
     }

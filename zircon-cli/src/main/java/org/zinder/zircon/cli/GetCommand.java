@@ -1,13 +1,15 @@
 package org.zinder.zircon.cli;
 
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.client.Downloader;
+import org.zinder.zircon.node.client.LocalFiles;
+import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.files.FileErrors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,7 +28,9 @@ final class GetCommand extends ReadCommand {
                     + " published name in the working directory.")
     String output = ".";
 
-    record Report(String path, long fileCount, long sizeBytes, long resumedBytes) {}
+    record Report(String path, long fileCount, long sizeBytes, long resumedBytes, List<Substitute> substitutes) {}
+
+    record Substitute(String publishedPath, String savedPath) {}
 
     @Override
     ExitCode runTransfer() throws IOException, InterruptedException {
@@ -36,19 +40,21 @@ final class GetCommand extends ReadCommand {
             throw new IllegalArgumentException("--json needs a file or directory as --output, got '" + output + "'");
         }
         if (output.equals(STANDARD_STREAM)) {
-            // System.out would hide a closed pipe or a full disk.
-            writeToStream(target, new FileOutputStream(FileDescriptor.out));
+            writeToStream(target, StandardStreams.openOutput());
             return ExitCode.SUCCESS;
         }
         if (isSpecialFile(path)) {
             // Renaming would replace the device or pipe itself, such as /dev/null.
-            try (OutputStream stream = Files.newOutputStream(path)) {
+            try (OutputStream stream = FileErrors.wrapOutput(path, Files.newOutputStream(path))) {
                 writeToStream(target, stream);
             }
         } else if (Files.isSymbolicLink(path) && Files.isRegularFile(path)) {
             saveToPath(target, path.toRealPath());
         } else {
-            saveToPath(target, output.endsWith("/") ? Files.createDirectories(path) : path);
+            if (output.endsWith("/")) {
+                LocalFiles.createDirectories(path);
+            }
+            saveToPath(target, path);
         }
         return ExitCode.SUCCESS;
     }
@@ -64,15 +70,41 @@ final class GetCommand extends ReadCommand {
     }
 
     private void saveToPath(LinkTarget target, Path path) throws IOException, InterruptedException {
+        ZirconClient client = connect();
         Downloader.Result result;
-        try (ProgressBar progressBar = createProgressBar()) {
-            result = new Downloader(connect(), progressBar).download(target, path);
+        try (ProgressBar progressBar = createProgressBar();
+                ShutdownNotice _ = new ShutdownNotice(() -> {
+                    progressBar.close();
+                    reportPartialDownload(target, path);
+                })) {
+            result = new Downloader(client, progressBar).download(target, path);
+        } catch (IOException e) {
+            if (!ShutdownNotice.isShuttingDown()) {
+                reportPartialDownload(target, path);
+            }
+            throw e;
         }
+        List<Substitute> substitutes = result.substitutes().stream()
+                .map(name ->
+                        new Substitute(name.publishedPath(), name.savedPath().toString()))
+                .toList();
+        substitutes.forEach(name -> printNotice(
+                "the file system cannot hold the name " + name.publishedPath() + "; saved as " + name.savedPath()));
         if (printsJson) {
             printJson(new Report(
-                    result.path().toString(), result.fileCount(), result.sizeBytes(), result.resumedBytes()));
+                    result.path().toString(),
+                    result.fileCount(),
+                    result.sizeBytes(),
+                    result.resumedBytes(),
+                    substitutes));
         } else {
             getOutput().println(result.path());
         }
+    }
+
+    private void reportPartialDownload(LinkTarget target, Path path) {
+        Downloader.findPartialDownload(target, path)
+                .ifPresent(directory -> printNotice("the partial download is in " + directory
+                        + ", unencrypted; repeat the command to resume, or delete it"));
     }
 }

@@ -50,6 +50,7 @@ final class OpenCommand extends ReadCommand {
         } else {
             getOutput().println(url);
         }
+        StandardStreams.requireCommittedOutput();
         if (!printsTicket && !skipsBrowser) {
             startBrowser(url);
         }

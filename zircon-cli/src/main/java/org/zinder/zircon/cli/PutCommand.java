@@ -5,13 +5,17 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.node.client.LocalSource;
+import org.zinder.zircon.node.client.SourceFilter;
 import org.zinder.zircon.node.client.Uploader;
 import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.config.Units;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,7 +40,22 @@ final class PutCommand extends TransferCommand {
     @Nullable
     String name;
 
+    @Option(
+            names = "--exclude",
+            paramLabel = "GLOB",
+            description =
+                    "Leave out what has this name, such as '*.tmp', or this path inside the directory. May be repeated.")
+    List<String> excludePatterns = new ArrayList<>();
+
+    @Option(names = "--hidden", description = "Also publish a directory's hidden files, such as .git.")
+    boolean includesHidden;
+
+    @Option(names = "--dry-run", description = "Print the paths that would be published, and send nothing.")
+    boolean isDryRun;
+
     record Report(String link, String name) {}
+
+    record DryRunReport(String name, long fileCount, long sizeBytes, List<String> paths) {}
 
     @Override
     ExitCode runTransfer() throws IOException {
@@ -44,11 +63,15 @@ final class PutCommand extends TransferCommand {
             // Java resolves the empty path to the working directory, which an unset shell variable must not publish.
             throw new IllegalArgumentException("PATH is empty");
         }
+        if (isDryRun) {
+            printDryRun();
+            return ExitCode.SUCCESS;
+        }
         Report report;
         try (ProgressBar progressBar = createProgressBar()) {
             if (path.toString().equals(STANDARD_STREAM)) {
-                report = publishStream(System.in, progressBar);
-            } else if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
+                report = publishStream(StandardStreams.getInput(), progressBar);
+            } else if (isStream()) {
                 try (InputStream pipe = Files.newInputStream(path)) {
                     report = publishStream(pipe, progressBar);
                 }
@@ -61,9 +84,9 @@ final class PutCommand extends TransferCommand {
         } else {
             getOutput().println(report.link());
         }
-        // System.out hides a full disk or a closed pipe, and nothing else records the link.
-        if (System.out.checkError()) {
-            throw new IOException("cannot write to standard output; the content is saved as " + report.link());
+        // Nothing else records the link.
+        if (!StandardStreams.commitOutput()) {
+            throw new IOException(StandardStreams.OUTPUT_FAILURE + "; the content is saved as " + report.link());
         }
         return ExitCode.SUCCESS;
     }
@@ -74,12 +97,48 @@ final class PutCommand extends TransferCommand {
     }
 
     private Report publishPath(ProgressBar progressBar) throws IOException {
-        LocalSource source = new LocalSource(path, name);
-        for (Path skippedPath : source.getSkippedPaths()) {
-            spec.commandLine().getErr().println("zircon: skipping a symbolic link or special file: " + skippedPath);
-        }
+        LocalSource source = scanSource();
         FileLink link = createUploader(progressBar).upload(source);
         return new Report(link.toUri(), source.getMetadata().name());
+    }
+
+    private boolean isStream() throws IOException {
+        return path.toString().equals(STANDARD_STREAM)
+                || Files.readAttributes(path, BasicFileAttributes.class).isOther();
+    }
+
+    private void printDryRun() throws IOException {
+        if (isStream()) {
+            throw new IllegalArgumentException("--dry-run needs a file or directory as PATH, got '" + path + "'");
+        }
+        LocalSource source = scanSource();
+        if (printsJson) {
+            printJson(new DryRunReport(
+                    source.getMetadata().name(),
+                    source.getFileCount(),
+                    source.getSizeBytes(),
+                    source.listPublishedPaths()));
+        } else {
+            source.listPublishedPaths().forEach(getOutput()::println);
+            printNotice("nothing was published; files: " + source.getFileCount() + ", size: "
+                    + Units.formatBytes(source.getSizeBytes()));
+        }
+    }
+
+    private LocalSource scanSource() throws IOException {
+        SourceFilter filter = new SourceFilter(includesHidden, excludePatterns);
+        LocalSource source = new LocalSource(path, name, filter);
+        source.getSkippedPaths().forEach((skippedPath, reason) -> {
+            switch (reason) {
+                case HIDDEN ->
+                    printNotice("skipping a hidden file or directory (--hidden publishes it): " + skippedPath);
+                case PARTIAL_DOWNLOAD -> printNotice("skipping a partial download: " + skippedPath);
+                case SPECIAL_FILE -> printNotice("skipping a symbolic link or special file: " + skippedPath);
+                case EXCLUDED -> {}
+            }
+        });
+        filter.getUnmatchedPatterns().forEach(pattern -> printNotice("--exclude '" + pattern + "' matches nothing"));
+        return source;
     }
 
     private Uploader createUploader(ProgressBar progressBar) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -58,8 +59,9 @@ abstract class ReadCommand extends TransferCommand {
 
     /** Reads until a line completes the link, so that a person who pastes it need not type an end of file. */
     private static LinkTarget readTarget() throws IOException {
+        InputStream input = StandardStreams.getInput();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        for (int next; bytes.size() <= LinkTarget.MAX_TEXT_LENGTH && (next = System.in.read()) >= 0; ) {
+        for (int next; bytes.size() <= LinkTarget.MAX_TEXT_LENGTH && (next = input.read()) >= 0; ) {
             bytes.write(next);
             if (next == '\n' && LinkTarget.hasCompleteId(bytes.toString(UTF_8))) {
                 break;

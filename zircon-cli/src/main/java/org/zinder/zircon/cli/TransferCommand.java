@@ -59,4 +59,8 @@ abstract class TransferCommand implements Callable<Integer> {
     final void printJson(Object value) {
         getOutput().println(JsonMapper.shared().writeValueAsString(value));
     }
+
+    final void printNotice(String message) {
+        ErrorHandler.printLine(spec.commandLine(), message);
+    }
 }

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import org.zinder.zircon.node.config.SystemPaths;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExecutionException;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -72,7 +73,15 @@ public final class ZirconCommand {
         } catch (IllegalArgumentException exception) {
             throw new ParameterException(command.commandSpec().commandLine(), exception.getMessage());
         }
-        return new RunLast().execute(command);
+        int exitCode = new RunLast().execute(command);
+        command.asCommandLineList().forEach(commandLine -> commandLine.getOut().flush());
+        try {
+            StandardStreams.requireCommittedOutput();
+        } catch (CommandException exception) {
+            throw new ExecutionException(
+                    command.commandSpec().commandLine(), StandardStreams.OUTPUT_FAILURE, exception);
+        }
+        return exitCode;
     }
 
     /** In the order of the help text. */

@@ -14,7 +14,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -122,6 +126,57 @@ class TransferCommandsTest {
         assertThat(directory.toFile().list()).containsExactly("stderr");
     }
 
+    @ParameterizedTest
+    @EnabledOnOs(OS.LINUX)
+    @CsvSource({"put, -, <&-", "put, /dev/stdin, <&-", "put, /dev/fd/3, 3<&-", "get, -, <&-"})
+    void closedDescriptorIsRefused(String command, String argument, String redirection) throws Exception {
+        Outcome outcome = runRedirected(redirection, command, argument, "--data-dir", publisherDirectory);
+        assertThat(outcome.stderr()).hasLineCount(1).contains("is closed");
+        assertThat(outcome.exitCode()).isEqualTo(2);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void everyCommandFailsIfItsResultCannotBeWritten() throws Exception {
+        String link =
+                runProcess("text", "put", "-", "--data-dir", publisherDirectory).getOutput();
+        String dataOption = "--data-dir=" + readerDirectory;
+        for (String[] arguments : new String[][] {
+            {"status", dataOption},
+            {"check", link, dataOption},
+            {"open", "--no-browser", dataOption},
+            {"get", link, dataOption},
+            {"network", "invite", clusterDirectory.resolve("network").toString(), "--role=reader"},
+            {"completion"}
+        }) {
+            Outcome outcome = runRedirected(">/dev/full", arguments);
+            assertThat(outcome.stderr()).as(arguments[0]).contains("cannot write to standard output");
+            assertThat(outcome.exitCode()).as(arguments[0]).isOne();
+        }
+    }
+
+    @Test
+    void dryRunNeedsNoNodeAndReportsWhatIsLeftOut() throws Exception {
+        Files.createDirectories(directory.resolve("books/.git"));
+        for (String name : List.of(".git/config", "a.txt", "b.tmp")) {
+            Files.writeString(directory.resolve("books").resolve(name), name);
+        }
+        Outcome outcome =
+                runProcess("", "put", "books", "--dry-run", "--exclude=*.tmp", "--exclude=typo", "--data-dir=absent");
+        assertThat(outcome.getOutput()).isEqualTo("a.txt");
+        assertThat(outcome.stderr()).contains("(--hidden publishes it): books/.git", "'typo' matches nothing");
+        assertThat(runProcess("", "put", "books", "--dry-run", "--hidden", "--data-dir=absent")
+                        .getOutput()
+                        .lines())
+                .containsExactly(".git/config", "a.txt", "b.tmp");
+    }
+
+    private Outcome runRedirected(String redirection, String... arguments) throws Exception {
+        ProcessBuilder builder = createProcessBuilder(arguments);
+        builder.command().addAll(0, List.of("sh", "-c", "exec \"$@\" " + redirection, "sh"));
+        return waitForOutcome(builder.start());
+    }
+
     private void assertFailure(int expectedExitCode, String expectedText, String... arguments) throws Exception {
         Outcome outcome = runProcess(
                 "",
@@ -133,12 +188,16 @@ class TransferCommandsTest {
     }
 
     private Process startProcess(String... arguments) throws IOException {
+        return createProcessBuilder(arguments).start();
+    }
+
+    private ProcessBuilder createProcessBuilder(String... arguments) throws IOException {
         ProcessBuilder builder = NodeJvm.createProcessBuilder(
                         List.of(), ZirconCommand.class.getName(), List.of(arguments))
                 .directory(directory.toFile())
                 .redirectError(directory.resolve("stderr").toFile());
         builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
-        return builder.start();
+        return builder;
     }
 
     private Outcome runProcess(String stdin, String... arguments) throws IOException, InterruptedException {
@@ -146,6 +205,10 @@ class TransferCommandsTest {
         try (OutputStream input = process.getOutputStream()) {
             input.write(stdin.getBytes(UTF_8));
         }
+        return waitForOutcome(process);
+    }
+
+    private Outcome waitForOutcome(Process process) throws IOException, InterruptedException {
         byte[] stdout = process.getInputStream().readAllBytes();
         return new Outcome(process.waitFor(), stdout, Files.readString(directory.resolve("stderr")));
     }

@@ -1,36 +1,33 @@
 package org.zinder.zircon.node.client;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.FileAlreadyExistsException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.transfer.BlockInputStream;
 import org.zinder.zircon.node.transfer.TransferException;
 
 /** Unpacks the entries below a prefix. They are adjacent in the content, so one sequential request delivers them all. */
 final class DirectoryExtractor {
+    private static final int BUFFER_BYTES = 65_536;
+
     private final ResumingStream stream;
     private final String prefix;
-    private final Path root;
     private final List<FileEntry> entries = new ArrayList<>();
-    private Path createdDirectory;
 
     /** Reads the listing from {@code stream}, which is at offset 0. */
-    DirectoryExtractor(ResumingStream stream, String prefix, Path root) throws IOException {
+    DirectoryExtractor(ResumingStream stream, String prefix) throws IOException {
         this.stream = stream;
         this.prefix = prefix;
-        this.root = root;
-        createdDirectory = root;
         int tableBytes = DirectoryIndex.decodeTableLength(
                 stream.readBytes(DirectoryIndex.HEADER_BYTES),
                 stream.getContent().sizeBytes());
@@ -57,44 +54,54 @@ final class DirectoryExtractor {
         }
     }
 
-    long getFileCount() {
+    private long getFileCount() {
         return entries.stream().filter(entry -> !entry.isEmptyDirectory()).count();
     }
 
-    long getSizeBytes() {
+    private long getSizeBytes() {
         return entries.isEmpty()
                 ? 0
                 : entries.getLast().getEndOffset() - entries.getFirst().offset();
     }
 
-    /** Writes what is missing below the root, and returns the number of bytes that were there already. */
-    long extractMissing(ProgressListener listener) throws IOException {
-        Files.createDirectories(root);
-        int firstIndex = 0;
-        while (firstIndex < entries.size() && isComplete(entries.get(firstIndex))) {
-            firstIndex++;
+    /** Completes the content of {@code staging}, and describes it as it will be at {@code destination}. */
+    Downloader.Result extractMissing(StagingDirectory staging, Path destination, ProgressListener listener)
+            throws IOException {
+        long verifiedBytes;
+        int presentCount;
+        try (StagedContent content = new StagedContent(new OutputTree(staging.getContentPath()))) {
+            verifiedBytes = staging.getChecksumLog().verifyPrefix(content);
+            presentCount = content.presentCount;
         }
-        if (firstIndex == entries.size()) {
-            return getSizeBytes();
+        long startOffset = entries.isEmpty() ? 0 : entries.getFirst().offset();
+        long resumeOffset = startOffset + verifiedBytes;
+        OutputTree tree = new OutputTree(staging.getContentPath());
+        List<Path> keptPaths = new ArrayList<>();
+        while (keptPaths.size() < presentCount && entries.get(keptPaths.size()).offset() < resumeOffset) {
+            keptPaths.add(tree.claimEntry(getRelativePath(keptPaths.size()))
+                    .orElseThrow(() -> new IOException(staging.getContentPath() + ": changed during the download")));
         }
-        FileEntry first = entries.get(firstIndex);
-        long presentBytes = Files.isRegularFile(resolvePath(first)) ? Files.size(resolvePath(first)) : 0;
-        if (presentBytes > first.sizeBytes()) {
-            throw discardConflictingContent();
-        }
-        long resumeOffset = first.offset() + presentBytes;
+        tree.deleteUnclaimedPaths();
         try {
-            stream.seekRange(resumeOffset, entries.getLast().getEndOffset() - resumeOffset);
-            writeEntry(first, first.sizeBytes() - presentBytes, CREATE, listener);
-            for (FileEntry entry : entries.subList(firstIndex + 1, entries.size())) {
-                writeEntry(entry, entry.sizeBytes(), CREATE_NEW, listener);
+            stream.seekRange(resumeOffset, getSizeBytes() - verifiedBytes);
+            for (int index = 0; index < entries.size(); index++) {
+                FileEntry entry = entries.get(index);
+                Path path = index < keptPaths.size() ? keptPaths.get(index) : tree.createEntry(getRelativePath(index));
+                if (!entry.isEmptyDirectory()) {
+                    long keptBytes = Math.clamp(resumeOffset - entry.offset(), 0, entry.sizeBytes());
+                    try (OutputStream output = staging.openFile(path, keptBytes)) {
+                        stream.copyTo(
+                                output,
+                                entry.sizeBytes() - keptBytes,
+                                offset -> listener.onProgress(offset - startOffset, getSizeBytes()));
+                    }
+                }
             }
-        } catch (FileAlreadyExistsException e) {
-            throw discardConflictingContent();
         } catch (TransferException e) {
             throw e.getReason() == TransferException.Reason.NOT_FOUND ? describeLostFile(e) : e;
         }
-        return resumeOffset - entries.getFirst().offset();
+        return new Downloader.Result(
+                destination, getFileCount(), getSizeBytes(), verifiedBytes, tree.listSubstitutes(destination));
     }
 
     private TransferException describeLostFile(TransferException notFound) {
@@ -108,36 +115,45 @@ final class DirectoryExtractor {
                         + "; 'zircon check' lists the state of each file, and LINK/PATH selects a readable one");
     }
 
-    /** Resuming would take one of two conflicting files for the other. */
-    private IOException discardConflictingContent() throws IOException {
-        LocalFiles.deleteRecursively(root);
-        return new IOException("two paths of the directory name the same file on this file system");
+    private String getRelativePath(int entryIndex) {
+        return entries.get(entryIndex).path().substring(prefix.length());
     }
 
-    private boolean isComplete(FileEntry entry) throws IOException {
-        Path path = resolvePath(entry);
-        return entry.isEmptyDirectory()
-                ? Files.isDirectory(path)
-                : Files.isRegularFile(path) && Files.size(path) == entry.sizeBytes();
-    }
+    /** The concatenated files of an earlier download, up to the first entry that is missing or too short. */
+    private final class StagedContent extends BlockInputStream {
+        private final OutputTree tree;
+        private InputStream file = InputStream.nullInputStream();
+        private Path path = Path.of("");
+        private long remainingBytes;
+        private int presentCount;
 
-    private void writeEntry(FileEntry entry, long length, OpenOption creation, ProgressListener listener)
-            throws IOException {
-        Path path = resolvePath(entry);
-        Path directory = entry.isEmptyDirectory() ? path : Objects.requireNonNull(path.getParent());
-        if (!directory.equals(createdDirectory)) {
-            Files.createDirectories(directory);
-            createdDirectory = directory;
+        StagedContent(OutputTree tree) {
+            this.tree = tree;
         }
-        if (!entry.isEmptyDirectory()) {
-            long startOffset = entries.getFirst().offset();
-            try (OutputStream output = Files.newOutputStream(path, creation, APPEND)) {
-                stream.copyTo(output, length, offset -> listener.onProgress(offset - startOffset, getSizeBytes()));
+
+        @Override
+        protected @Nullable ByteBuffer readBlock() throws IOException {
+            while (remainingBytes == 0) {
+                Optional<Path> next = presentCount < entries.size()
+                        ? tree.claimEntry(getRelativePath(presentCount))
+                        : Optional.empty();
+                if (next.isEmpty()) {
+                    return null;
+                }
+                path = next.get();
+                remainingBytes = entries.get(presentCount++).sizeBytes();
+                file.close();
+                file = remainingBytes > 0 ? Files.newInputStream(path) : InputStream.nullInputStream();
             }
+            byte[] block =
+                    FileErrors.callWithPath(path, () -> file.readNBytes((int) Math.min(BUFFER_BYTES, remainingBytes)));
+            remainingBytes -= block.length;
+            return block.length == 0 ? null : ByteBuffer.wrap(block);
         }
-    }
 
-    private Path resolvePath(FileEntry entry) throws IOException {
-        return LocalFiles.resolveInside(root, entry.path().substring(prefix.length()));
+        @Override
+        public void close() throws IOException {
+            file.close();
+        }
     }
 }

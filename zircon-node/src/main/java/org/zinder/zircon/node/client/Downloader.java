@@ -1,21 +1,21 @@
 package org.zinder.zircon.node.client;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.node.files.FileErrors;
 
 /** Downloads files and directories. Repeating an interrupted download fetches only what is missing. */
 public final class Downloader {
@@ -25,7 +25,8 @@ public final class Downloader {
     private final ProgressListener listener;
 
     /** {@code resumedBytes} of {@code sizeBytes} came from an earlier, interrupted download. */
-    public record Result(Path path, long fileCount, long sizeBytes, long resumedBytes) {}
+    public record Result(
+            Path path, long fileCount, long sizeBytes, long resumedBytes, List<SubstituteName> substitutes) {}
 
     public Downloader(ZirconClient client, ProgressListener listener) {
         this.client = client;
@@ -39,59 +40,97 @@ public final class Downloader {
                 throw new IllegalArgumentException(
                         "the link names a directory, which cannot be written to a stream; append /PATH to select a file");
             }
-            copyFile(stream, output);
+            copyFile(stream, 0, output);
             return stream.getContent().sizeBytes();
         }
     }
 
     /**
      * Saves to {@code output}, and replaces a file of that name. If {@code output} is a directory, saves in it under
-     * the published name, which never replaces anything, since the publisher chose it.
+     * the published name, which never replaces anything, since the publisher chose it. Returns once the result is durable.
      */
     public Result download(LinkTarget target, Path output) throws IOException {
         boolean usesPublishedName = Files.isDirectory(output);
-        Path parent = usesPublishedName
-                ? output
-                : Objects.requireNonNull(output.toAbsolutePath().getParent());
-        try (StagingDirectory staging = new StagingDirectory(parent, target)) {
-            Path partialPath = staging.getContentPath();
+        try (StagingDirectory staging = new StagingDirectory(getParent(output), target)) {
+            long verifiedBytes = verifyPartialFile(staging);
             // The last byte is requested again because a range that starts at the end of the file is invalid.
-            long offset = Files.isRegularFile(partialPath) ? Math.max(0, Files.size(partialPath) - 1) : 0;
+            long offset = Math.max(0, verifiedBytes - 1);
             // A resumed directory needs its listing first, and the node must not read ahead into finished files.
-            long length = Files.isDirectory(partialPath) ? ChunkCipher.BLOCK_BYTES : ZirconClient.TO_END;
+            long length = Files.isDirectory(staging.getContentPath(), LinkOption.NOFOLLOW_LINKS)
+                    ? ChunkCipher.BLOCK_BYTES
+                    : ZirconClient.TO_END;
             try (ResumingStream stream = new ResumingStream(client, target, offset, length)) {
                 boolean isDirectory = stream.getContent().kind() == ContentKind.DIRECTORY;
-                Path path = usesPublishedName ? LocalFiles.resolveInside(output, getName(target, stream)) : output;
+                List<SubstituteName> substitutes = new ArrayList<>();
+                Path path =
+                        usesPublishedName ? choosePath(staging, output, getName(target, stream), substitutes) : output;
                 boolean mayReplace = !usesPublishedName && !isDirectory;
                 requireAbsent(path, mayReplace);
                 Result result = isDirectory
-                        ? saveDirectory(stream, target, partialPath, path)
-                        : saveFile(stream, offset, partialPath, path);
+                        ? new DirectoryExtractor(stream, EntryPaths.toPrefix(target.path()))
+                                .extractMissing(staging, path, listener)
+                        : saveFile(stream, staging, verifiedBytes, path);
+                substitutes.addAll(result.substitutes());
+                staging.syncContent();
                 requireAbsent(path, mayReplace);
                 staging.moveContentTo(path);
-                return result;
+                return new Result(
+                        path, result.fileCount(), result.sizeBytes(), result.resumedBytes(), List.copyOf(substitutes));
             }
         }
     }
 
-    private Result saveFile(ResumingStream stream, long offset, Path partialPath, Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(partialPath, CREATE, WRITE)) {
-            copyFile(stream, Channels.newOutputStream(channel.position(offset)));
-            channel.force(false);
-        }
-        return new Result(path, 1, stream.getContent().sizeBytes(), offset);
+    /** The directory that holds an unfinished {@link #download(LinkTarget, Path)} with these arguments, if one exists. */
+    public static Optional<Path> findPartialDownload(LinkTarget target, Path output) {
+        return Optional.of(StagingDirectory.getPath(getParent(output), target)).filter(Files::exists);
     }
 
-    private Result saveDirectory(ResumingStream stream, LinkTarget target, Path partialPath, Path path)
+    private static Path getParent(Path output) {
+        return Files.isDirectory(output)
+                ? output
+                : Objects.requireNonNull(output.toAbsolutePath().getParent());
+    }
+
+    private static Path choosePath(
+            StagingDirectory staging, Path directory, String name, List<SubstituteName> substitutes)
             throws IOException {
-        DirectoryExtractor extractor = new DirectoryExtractor(stream, EntryPaths.toPrefix(target.path()), partialPath);
-        long resumedBytes = extractor.extractMissing(listener);
-        return new Result(path, extractor.getFileCount(), extractor.getSizeBytes(), resumedBytes);
+        if (staging.supportsName(name)) {
+            return LocalFiles.resolveChild(directory, name);
+        }
+        Path path = LocalFiles.resolveChild(directory, SubstituteName.deriveName(name, name));
+        substitutes.add(new SubstituteName(name, path));
+        return path;
     }
 
-    private void copyFile(ResumingStream stream, OutputStream output) throws IOException {
+    private static long verifyPartialFile(StagingDirectory staging) throws IOException {
+        Path file = staging.getContentPath();
+        if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            return 0;
+        }
+        try (InputStream content = Files.newInputStream(file)) {
+            return FileErrors.callWithPath(file, () -> staging.getChecksumLog().verifyPrefix(content));
+        }
+    }
+
+    private Result saveFile(ResumingStream stream, StagingDirectory staging, long verifiedBytes, Path path)
+            throws IOException {
+        Path file = staging.getContentPath();
+        if (verifiedBytes == 0) {
+            staging.getChecksumLog().clear();
+            LocalFiles.deleteRecursively(file);
+            Files.createFile(file);
+        }
         long sizeBytes = stream.getContent().sizeBytes();
-        stream.copyTo(output, sizeBytes, offset -> listener.onProgress(offset, sizeBytes));
+        try (OutputStream output = staging.openFile(file, verifiedBytes)) {
+            copyFile(stream, verifiedBytes, output);
+        }
+        return new Result(path, 1, sizeBytes, verifiedBytes, List.of());
+    }
+
+    private void copyFile(ResumingStream stream, long startOffset, OutputStream output) throws IOException {
+        long sizeBytes = stream.getContent().sizeBytes();
+        stream.seekRange(startOffset, sizeBytes - startOffset);
+        stream.copyTo(output, sizeBytes - startOffset, offset -> listener.onProgress(offset, sizeBytes));
     }
 
     private static String getName(LinkTarget target, ResumingStream stream) {

@@ -1,30 +1,70 @@
 package org.zinder.zircon.node.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.model.Sha256;
+import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.identity.PrivateFiles;
 
 /** File system operations of the client. */
 public final class LocalFiles {
     private static final int HASH_NAME_BYTES = 12;
 
+    /** Concurrent syncs share the file system's journal commits. */
+    private static final int MAX_CONCURRENT_SYNCS = 32;
+
     private LocalFiles() {}
 
     /** Deletes {@code root}, if it exists, and everything below it, without following symbolic links. */
     public static void deleteRecursively(Path root) throws IOException {
-        if (Files.notExists(root)) {
+        if (Files.notExists(root, NOFOLLOW_LINKS)) {
             return;
         }
+        for (Path path : listRecursively(root).reversed()) {
+            Files.deleteIfExists(path);
+        }
+    }
+
+    /** Creates {@code directory} and its missing parents durably, with the default permissions. */
+    public static void createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            PrivateFiles.syncDirectory(parent);
+        }
+    }
+
+    /** {@code root} and everything below it, each directory before its children. */
+    static List<Path> listRecursively(Path root) throws IOException {
         try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(path);
-            }
+            return paths.toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    static void syncRecursively(Path root) throws IOException {
+        Optional<IOException> failure = listRecursively(root).stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_SYNCS, LocalFiles::trySync))
+                .flatMap(Optional::stream)
+                .findFirst();
+        if (failure.isPresent()) {
+            throw failure.get();
         }
     }
 
@@ -34,12 +74,31 @@ public final class LocalFiles {
         return HexFormat.of().formatHex(digest, 0, HASH_NAME_BYTES);
     }
 
-    /** Resolves a publisher's path. The format forbids {@code ..}; Windows also has backslashes and drive letters. */
-    static Path resolveInside(Path directory, String relativePath) throws IOException {
-        Path normalizedDirectory = directory.toAbsolutePath().normalize();
-        if (!normalizedDirectory.resolve(relativePath).normalize().startsWith(normalizedDirectory)) {
-            throw new IOException("the link contains a path that leaves the output directory on this system");
+    /** Resolves a publisher's name. The format forbids {@code ..}; Windows also has backslashes and drive letters. */
+    static Path resolveChild(Path directory, String name) throws FileSystemException {
+        try {
+            Path child = directory.resolve(name);
+            if (!name.equals(String.valueOf(child.getFileName()))) {
+                throw new FileSystemException(name, null, "the name is a path on this system");
+            }
+            return child;
+        } catch (InvalidPathException e) {
+            throw new FileSystemException(name, null, e.getReason());
         }
-        return directory.resolve(relativePath);
+    }
+
+    private static Optional<IOException> trySync(Path path) {
+        try {
+            if (Files.isDirectory(path)) {
+                PrivateFiles.syncDirectory(path);
+            } else {
+                try (FileChannel channel = FileChannel.open(path, WRITE)) {
+                    FileErrors.runWithPath(path, () -> channel.force(true));
+                }
+            }
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(e);
+        }
     }
 }

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.client;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
@@ -11,14 +12,24 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.DirectoryEncoder;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.model.Sha256;
+import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.transfer.BlockInputStream;
 
 /** A local file or directory to publish. Scanning finds unreadable files and invalid names before anything is sent. */
@@ -27,14 +38,24 @@ public final class LocalSource {
 
     private record Entry(Path path, String relativePath, long sizeBytes, FileTime modifiedTime, FileTime changeTime) {}
 
+    private final Path givenPath;
     private final Path root;
+    private final SourceFilter filter;
     private final Metadata metadata;
     private final List<Entry> entries = new ArrayList<>();
-    private final List<Path> skippedPaths = new ArrayList<>();
+    private final SortedMap<Path, SourceFilter.Reason> skippedPaths = new TreeMap<>();
+    private final Map<Path, byte[]> digests = new HashMap<>();
     private final byte[] listing;
 
-    /** Scans {@code path}. It is published as {@code name}, or under its own name if that is null. */
+    /** Scans {@code path} without its hidden files. It is published as {@code name}, or under its own name if that is null. */
     public LocalSource(Path path, @Nullable String name) throws IOException {
+        this(path, name, new SourceFilter(false, List.of()));
+    }
+
+    /** {@code filter} applies to what is inside a directory, and never to {@code path} itself. */
+    public LocalSource(Path path, @Nullable String name, SourceFilter filter) throws IOException {
+        this.filter = filter;
+        givenPath = path;
         root = path.toRealPath();
         Path ownName = path.toAbsolutePath().normalize().getFileName();
         String publishedName = name != null ? name : ownName == null ? "" : ownName.toString();
@@ -53,9 +74,14 @@ public final class LocalSource {
         return metadata;
     }
 
-    /** Symbolic links and special files inside the directory. A link could publish a file from outside it. */
-    public List<Path> getSkippedPaths() {
-        return List.copyOf(skippedPaths);
+    /** What the filter left out of the directory. */
+    public SortedMap<Path, SourceFilter.Reason> getSkippedPaths() {
+        return Collections.unmodifiableSortedMap(skippedPaths);
+    }
+
+    /** The paths that readers will see, in the order of the listing. That of an empty directory ends with a slash. */
+    public List<String> listPublishedPaths() {
+        return entries.stream().map(Entry::relativePath).toList();
     }
 
     public long getFileCount() {
@@ -77,9 +103,36 @@ public final class LocalSource {
         return root;
     }
 
-    /** The file's bytes, or the directory's packed form. It fails if a file has changed since the scan. */
-    InputStream openContent() {
+    /**
+     * The file's bytes, or the directory's packed form. It fails if a file has changed since the scan. A write through
+     * a memory mapping need not change a timestamp, so the first call hashes every file: two equal reads prove that the
+     * file had this content between them.
+     */
+    InputStream openContent() throws IOException {
+        for (Entry entry : entries) {
+            if (!entry.relativePath().endsWith("/") && !digests.containsKey(entry.path())) {
+                try (DigestInputStream file = openFile(entry)) {
+                    FileErrors.runWithPath(entry.path(), () -> file.transferTo(OutputStream.nullOutputStream()));
+                    digests.put(entry.path(), file.getMessageDigest().digest());
+                }
+            }
+        }
         return new ContentStream();
+    }
+
+    private static DigestInputStream openFile(Entry entry) throws IOException {
+        // Opening a pipe that has replaced the file would block.
+        requireUnchanged(entry, true);
+        return new DigestInputStream(
+                Files.newInputStream(entry.path(), LinkOption.NOFOLLOW_LINKS), Sha256.createDigest());
+    }
+
+    private static void requireUnchanged(Entry entry, boolean hasExpectedContent) throws IOException {
+        if (!hasExpectedContent
+                || !Files.getLastModifiedTime(entry.path()).equals(entry.modifiedTime())
+                || !readChangeTime(entry.path()).equals(entry.changeTime())) {
+            throw new IOException(entry.path() + ": changed during the upload");
+        }
     }
 
     private void scanDirectory(Path directory, String prefix) throws IOException {
@@ -87,6 +140,14 @@ public final class LocalSource {
         try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
             for (Path child : children) {
                 String relativePath = prefix + child.getFileName();
+                BasicFileAttributes attributes =
+                        Files.readAttributes(child, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+                Path givenChild = givenPath.resolve(root.relativize(child));
+                Optional<SourceFilter.Reason> skipReason = filter.findSkipReason(givenChild, relativePath, attributes);
+                if (skipReason.isPresent()) {
+                    skippedPaths.put(givenChild, skipReason.get());
+                    continue;
+                }
                 if (!EntryPaths.isValid(relativePath + "/")) {
                     throw new IllegalArgumentException(child + ": " + EntryPaths.RULES);
                 }
@@ -94,14 +155,10 @@ public final class LocalSource {
                     throw new IllegalArgumentException(
                             child + ": the name is not valid in the locale's encoding; both must be UTF-8");
                 }
-                BasicFileAttributes attributes =
-                        Files.readAttributes(child, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
                 if (attributes.isDirectory()) {
                     scanDirectory(child, relativePath + "/");
-                } else if (attributes.isRegularFile()) {
-                    addFile(child, relativePath, attributes);
                 } else {
-                    skippedPaths.add(child);
+                    addFile(child, relativePath, attributes);
                 }
             }
         }
@@ -148,7 +205,8 @@ public final class LocalSource {
         private final byte[] buffer = new byte[BUFFER_BYTES];
         private boolean listingSent;
         private @Nullable Entry currentEntry;
-        private InputStream currentFile = InputStream.nullInputStream();
+        private DigestInputStream currentFile =
+                new DigestInputStream(InputStream.nullInputStream(), Sha256.createDigest());
         private long currentOffset;
 
         @Override
@@ -162,12 +220,11 @@ public final class LocalSource {
                     return null;
                 }
                 currentEntry = remainingEntries.next();
-                // Opening a pipe that has replaced the file would block.
-                requireUnchanged(currentEntry, currentEntry.sizeBytes());
-                currentFile = Files.newInputStream(currentEntry.path(), LinkOption.NOFOLLOW_LINKS);
+                currentFile = openFile(currentEntry);
                 currentOffset = 0;
             }
-            int count = currentFile.readNBytes(buffer, 0, buffer.length);
+            int count = FileErrors.callWithPath(
+                    currentEntry.path(), () -> currentFile.readNBytes(buffer, 0, buffer.length));
             currentOffset += count;
             if (count < buffer.length || currentOffset > currentEntry.sizeBytes()) {
                 finishFile(currentEntry);
@@ -183,15 +240,11 @@ public final class LocalSource {
         private void finishFile(Entry entry) throws IOException {
             currentFile.close();
             currentEntry = null;
-            requireUnchanged(entry, currentOffset);
-        }
-
-        private static void requireUnchanged(Entry entry, long sizeBytes) throws IOException {
-            if (sizeBytes != entry.sizeBytes()
-                    || !Files.getLastModifiedTime(entry.path()).equals(entry.modifiedTime())
-                    || !readChangeTime(entry.path()).equals(entry.changeTime())) {
-                throw new IOException(entry.path() + ": changed during the upload");
-            }
+            requireUnchanged(
+                    entry,
+                    currentOffset == entry.sizeBytes()
+                            && MessageDigest.isEqual(
+                                    currentFile.getMessageDigest().digest(), digests.get(entry.path())));
         }
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
+import org.zinder.zircon.node.files.FileErrors;
 
 /**
  * Creates files and directories that only their owner can access, from their first instant. Without POSIX permissions
@@ -45,9 +46,9 @@ public final class PrivateFiles {
             try (FileChannel channel = openForWriting(temporary)) {
                 ByteBuffer buffer = ByteBuffer.wrap(contents);
                 while (buffer.hasRemaining()) {
-                    channel.write(buffer);
+                    FileErrors.runWithPath(file, () -> channel.write(buffer));
                 }
-                channel.force(true);
+                FileErrors.runWithPath(file, () -> channel.force(true));
             }
             Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
@@ -61,7 +62,7 @@ public final class PrivateFiles {
         // Windows cannot open a directory as a channel.
         if (isPosix(directory)) {
             try (FileChannel channel = FileChannel.open(directory)) {
-                channel.force(true);
+                FileErrors.runWithPath(directory, () -> channel.force(true));
             }
         }
     }

@@ -8,13 +8,13 @@ import static org.zinder.zircon.node.transfer.Transfers.createContent;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -22,16 +22,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.DirectoryIndex;
@@ -45,43 +40,13 @@ import org.zinder.zircon.core.file.Stripe;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
-import org.zinder.zircon.node.config.ApiEndpoint;
-import org.zinder.zircon.node.http.ApiServer;
 import org.zinder.zircon.node.transfer.FileHealth;
 import org.zinder.zircon.node.transfer.HealthState;
-import org.zinder.zircon.node.transfer.MemoryChunkNetwork;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
 
 /** Runs the client against the real HTTP server. */
-class ClientTest {
-    private final MemoryChunkNetwork network = new MemoryChunkNetwork();
+class ClientTest extends ClientFixture {
     private final byte[] video = createContent(30_000_000);
-    private ApiServer server;
-    private ZirconClient client;
-    private Downloader downloader;
-
-    @TempDir
-    Path input;
-
-    @TempDir
-    Path output;
-
-    @TempDir
-    Path state;
-
-    @BeforeEach
-    void startServer() throws IOException {
-        server = ApiServer.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), "token", network, Map::of, () -> "");
-        client = new ZirconClient(new ApiEndpoint(
-                URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token"));
-        downloader = new Downloader(client, ProgressListener.NONE);
-    }
-
-    @AfterEach
-    void stopServer() {
-        server.close();
-    }
 
     @Test
     void chunkRoundTripsAndAnAbsentOneIsNotFound() throws IOException {
@@ -187,7 +152,7 @@ class ClientTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void interruptedDownloadStaysHiddenAndResumes(boolean isDirectory) throws IOException {
+    void interruptedDownloadCreatesNoOutputAndResumes(boolean isDirectory) throws IOException {
         Files.write(input.resolve("a.txt"), createContent(1000));
         Path file = Files.write(input.resolve("b.mp4"), video);
         LinkTarget target = uploadPath(isDirectory ? input : file);
@@ -288,27 +253,25 @@ class ClientTest {
     }
 
     @Test
+    void writeThroughAMemoryMappingCannotTearThePublishedFile() throws IOException {
+        int sizeBytes = 1_000_000;
+        Path file = Files.write(input.resolve("a.db"), new byte[sizeBytes]);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            // Only the first write to a page updates the timestamps.
+            ByteBuffer mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes);
+            mapping.put(0, (byte) 1).put(sizeBytes - 1, (byte) 1);
+            try (InputStream content = new LocalSource(file, null).openContent()) {
+                assertThat(content.read()).isOne();
+                mapping.put(0, (byte) 2).put(sizeBytes - 1, (byte) 2);
+                assertThatThrownBy(content::readAllBytes).hasMessageContaining("changed during the upload");
+            }
+        }
+    }
+
+    @Test
     void refusalOfALargeUploadIsReported() throws IOException {
         Path file = Files.write(input.resolve("a.mp4"), video);
         network.setPublisher(false);
         assertFailure(Reason.NOT_PUBLISHER, () -> uploadPath(file));
-    }
-
-    private LinkTarget uploadPath(Path path) throws IOException {
-        return new LinkTarget(
-                new Uploader(client, state, ProgressListener.NONE).upload(new LocalSource(path, null)), "");
-    }
-
-    /** Maps each relative path to a hash of its bytes, or to 0 for a directory. */
-    private static Map<String, Integer> describeTree(Path root) throws IOException {
-        Map<String, Integer> tree = new TreeMap<>();
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.toList()) {
-                tree.put(
-                        root.relativize(path).toString(),
-                        Files.isDirectory(path) ? 0 : Arrays.hashCode(Files.readAllBytes(path)));
-            }
-        }
-        return tree;
     }
 }

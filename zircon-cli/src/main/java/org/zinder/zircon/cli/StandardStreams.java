@@ -1,0 +1,74 @@
+package org.zinder.zircon.cli;
+
+import java.io.File;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.zinder.zircon.node.files.FileErrors;
+
+/**
+ * The file descriptors of the process. The JVM opens its own files under the lowest free numbers, so a descriptor that
+ * the caller left closed refers to one of them.
+ */
+final class StandardStreams {
+    static final String OUTPUT_FAILURE = "cannot write to standard output";
+
+    private static final Path INPUT_PATH = Path.of("/dev/stdin");
+    private static final Path OUTPUT_PATH = Path.of("/dev/stdout");
+
+    private StandardStreams() {}
+
+    static InputStream getInput() {
+        if (isClosedDescriptor(INPUT_PATH)) {
+            throw new IllegalArgumentException("standard input is closed");
+        }
+        return System.in;
+    }
+
+    /** Unlike {@link System#out}, the stream reports a closed pipe or a full disk. */
+    static OutputStream openOutput() {
+        return FileErrors.wrapOutput(OUTPUT_PATH, new FileOutputStream(FileDescriptor.out));
+    }
+
+    /** Returns whether all output was written, and synced if standard output is a file. */
+    static boolean commitOutput() {
+        try {
+            System.out.flush();
+            if (Files.isRegularFile(OUTPUT_PATH)) {
+                FileDescriptor.out.sync();
+            }
+            return !System.out.checkError();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    static void requireCommittedOutput() {
+        if (!commitOutput()) {
+            throw new CommandException(ExitCode.FAILURE, OUTPUT_FAILURE);
+        }
+    }
+
+    /** Whether {@code path} is a link, such as {@code /dev/fd/3}, to the JVM's module image or a JAR that it runs. */
+    static boolean isClosedDescriptor(Path path) {
+        return Files.isSymbolicLink(path)
+                && Stream.concat(
+                                Stream.of(Path.of(System.getProperty("java.home"), "lib", "modules")),
+                                Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                                        .map(Path::of))
+                        .anyMatch(runtimeFile -> isSameRegularFile(path, runtimeFile));
+    }
+
+    private static boolean isSameRegularFile(Path path, Path otherPath) {
+        try {
+            return Files.isRegularFile(path) && Files.isSameFile(path, otherPath);
+        } catch (IOException absent) {
+            return false;
+        }
+    }
+}
