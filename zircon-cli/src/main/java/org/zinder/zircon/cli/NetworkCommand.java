@@ -10,7 +10,9 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.identity.InviteField;
 import org.zinder.zircon.node.identity.PrivateFiles;
+import org.zinder.zircon.node.identity.SeedInvites;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,7 +28,7 @@ final class NetworkCommand {
     @SuppressWarnings("NullAway.Init")
     CommandSpec spec;
 
-    @Command(name = "init", description = "Create a network's keys in DIR.")
+    @Command(name = "init", description = "Create a network's keys and its seeds' invites in DIR.")
     void initializeNetwork(
             @Parameters(paramLabel = "DIR", description = "The authority's directory.") Path directory,
             @Option(
@@ -52,7 +54,13 @@ final class NetworkCommand {
             throw new IllegalArgumentException(
                     "--seed mixes IPv4 and IPv6 addresses, but all nodes of a network must use one address family");
         }
-        Authority.create(directory, seedAddresses, replicaCount);
+        SeedInvites seedInvites = new SeedInvites(Authority.create(directory, seedAddresses, replicaCount), directory);
+        seedInvites.createFiles();
+        for (InetSocketAddress seed : seedAddresses) {
+            spec.commandLine()
+                    .getErr()
+                    .printf("Run the seed %s with the invite %s%n", Addresses.format(seed), seedInvites.getFile(seed));
+        }
         spec.commandLine()
                 .getErr()
                 .printf(
@@ -79,12 +87,13 @@ final class NetworkCommand {
                     int count)
             throws IOException {
         Authority authority = Authority.load(directory);
+        byte[] seedIdentities = new SeedInvites(authority, directory).readIdentities();
         Path inviteDirectory = directory.resolve("invites");
         PrivateFiles.createDirectories(inviteDirectory);
         for (Invite invite : authority.mintInvites(role, count)) {
             String idPrefix = invite.getMember().id().toString().substring(0, ID_PREFIX_LENGTH);
             Path file = inviteDirectory.resolve(role.name().toLowerCase(Locale.ROOT) + "-" + idPrefix + ".invite");
-            invite.write(file);
+            invite.withField(InviteField.SEED_IDENTITIES, seedIdentities).write(file);
             spec.commandLine().getOut().println(file);
         }
     }

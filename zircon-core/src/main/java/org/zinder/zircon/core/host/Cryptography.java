@@ -1,9 +1,12 @@
 package org.zinder.zircon.core.host;
 
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 
 /** The operations that need this node's keys or the authority's public keys. */
@@ -11,9 +14,21 @@ public interface Cryptography {
     /** Starts an anonymous one-round-trip handshake with an exit that is not known yet. */
     Handshake startHandshake();
 
-    /** Answers a reader's offer as the exit, or returns null if {@code offer} is malformed. */
+    /**
+     * Adds this node's statement that, as the middle, it hands {@code offer} to {@code exit}. The exit returns that
+     * statement inside its sealed answer, so the stem does not see it.
+     */
+    Opaque endorseOffer(Opaque offer, NodeId exit);
+
+    /** Answers as the exit, or returns null if {@code endorsedOffer} is malformed. */
     @Nullable
-    Acceptance acceptHandshake(Opaque offer);
+    Acceptance acceptHandshake(Opaque endorsedOffer);
+
+    /** Returns a proof that this node receives datagrams at {@code address}. */
+    Opaque signAddress(InetSocketAddress address);
+
+    /** Whether a certified volunteer or publisher with the id and color of {@code contact} signed its address. */
+    boolean verifyAddress(Contact contact, Opaque proof);
 
     /** Signs {@code key} with the publishers' shared key. Only a {@link Role#PUBLISHER} may call this. */
     Opaque createStamp(ChunkKey key);
@@ -25,12 +40,15 @@ public interface Cryptography {
         /** Fresh for each handshake and free of anything that identifies the reader. */
         Opaque getOffer();
 
-        /** Returns null unless {@code answer} proves that a certified volunteer or publisher answered this offer. */
+        /**
+         * Returns null unless {@code answer} proves that a certified volunteer or publisher answered this offer, and that one
+         * endorsed the offer for it. The caller compares the two members.
+         */
         @Nullable
         Established finish(Opaque answer);
     }
 
-    record Established(Member exit, TunnelCipher cipher) {}
+    record Established(Member middle, Member exit, TunnelCipher cipher) {}
 
     /** The {@code answer} has a fixed size and reveals the exit's identity to the reader alone. */
     record Acceptance(Opaque answer, TunnelCipher cipher) {}

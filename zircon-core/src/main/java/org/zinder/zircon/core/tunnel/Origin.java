@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.tunnel;
 
+import java.util.EnumSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
@@ -10,7 +11,7 @@ import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Opaque;
 
-/** This node as the owner of one tunnel: it runs the handshake, checks the exit's color, and then feeds a channel. */
+/** This node as the owner of one tunnel: it runs the handshake, checks the relays' colors, and then feeds a channel. */
 final class Origin implements Segment.Receiver, SegmentTable.OpenListener {
     private final Scheduler scheduler;
     private final SegmentTable segmentTable;
@@ -40,7 +41,7 @@ final class Origin implements Segment.Receiver, SegmentTable.OpenListener {
     public void onOpened(Opaque handshakeAnswer) {
         Cryptography.Established established = handshake == null ? null : handshake.finish(handshakeAnswer);
         handshake = null;
-        if (established == null || established.exit().color() == ownColor) {
+        if (established == null || !hasThreeColors(established)) {
             onOpenFailed(true);
             return;
         }
@@ -69,6 +70,16 @@ final class Origin implements Segment.Receiver, SegmentTable.OpenListener {
         } else {
             channel.handleBreak();
         }
+    }
+
+    /** A middle that answers as the exit would see both the last stem node and the keys. */
+    private boolean hasThreeColors(Cryptography.Established established) {
+        return EnumSet.of(
+                                ownColor,
+                                established.middle().color(),
+                                established.exit().color())
+                        .size()
+                == 3;
     }
 
     private void close() {

@@ -110,8 +110,12 @@ final class Relay implements Segment.Receiver, SegmentTable.OpenListener {
     }
 
     private void extendTo(Peer next, TunnelPosition position) {
-        outbound =
-                context.segmentTable().extend(next, new Query.OpenTunnel(position, query.handshakeOffer()), this, this);
+        Opaque offer = position == TunnelPosition.EXIT
+                ? context.host()
+                        .cryptography()
+                        .endorseOffer(query.handshakeOffer(), next.getMember().id())
+                : query.handshakeOffer();
+        outbound = context.segmentTable().extend(next, new Query.OpenTunnel(position, offer), this, this);
     }
 
     private void closeOutbound() {

@@ -15,6 +15,7 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.Query.TunnelPosition;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
@@ -74,6 +75,11 @@ public final class Tunnels {
 
     public List<Contact> listGuardContacts() {
         return guards.listContacts();
+    }
+
+    /** A new reader takes the color of her first seed. It does not change once a tunnel exists. */
+    public Color getOwnColor() {
+        return peers.getSelf().color();
     }
 
     public List<Peer> listLinkedGuards() {

@@ -2,10 +2,15 @@ package org.zinder.zircon.node.crypto;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.net.InetSocketAddress;
 import org.bouncycastle.util.Arrays;
+import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.node.identity.Credentials;
 import org.zinder.zircon.node.identity.SigningKey;
@@ -13,11 +18,14 @@ import org.zinder.zircon.node.identity.SigningKey;
 /** The cryptography of a real node. Its own methods are safe for any thread; what they return belongs to one thread. */
 public final class NodeCryptography implements Cryptography {
     public static final int OFFER_SIZE_BYTES = TunnelHandshake.OFFER_SIZE_BYTES;
+    public static final int ENDORSED_OFFER_SIZE_BYTES = TunnelHandshake.ENDORSED_OFFER_SIZE_BYTES;
+    public static final int ADDRESS_PROOF_SIZE_BYTES = MemberProof.SIZE_BYTES;
     public static final int ANSWER_SIZE_BYTES = TunnelHandshake.ANSWER_SIZE_BYTES;
 
     /** What sealing adds to the padded size of a tunnel message. */
     public static final int FRAME_OVERHEAD_BYTES = FrameCipher.OVERHEAD_BYTES;
 
+    private static final byte[] ADDRESS_DOMAIN = "zircon 2 address\0".getBytes(US_ASCII);
     private static final byte[] STAMP_DOMAIN = "zircon 1 chunk stamp\0".getBytes(US_ASCII);
 
     private final Credentials credentials;
@@ -32,9 +40,24 @@ public final class NodeCryptography implements Cryptography {
     }
 
     @Override
-    public @Nullable Acceptance acceptHandshake(Opaque offer) {
-        return TunnelHandshake.accept(
-                offer.getBytes(), credentials.getEncodedCertificate(), credentials.getSigningKey());
+    public Opaque endorseOffer(Opaque offer, NodeId exit) {
+        return Opaque.of(TunnelHandshake.endorse(offer.getBytes(), exit, credentials));
+    }
+
+    @Override
+    public @Nullable Acceptance acceptHandshake(Opaque endorsedOffer) {
+        return TunnelHandshake.accept(endorsedOffer.getBytes(), credentials);
+    }
+
+    @Override
+    public Opaque signAddress(InetSocketAddress address) {
+        return Opaque.of(MemberProof.create(credentials, createAddressMessage(address)));
+    }
+
+    @Override
+    public boolean verifyAddress(Contact contact, Opaque proof) {
+        Member signer = MemberProof.verify(credentials, createAddressMessage(contact.address()), proof.getBytes());
+        return signer != null && signer.id().equals(contact.id()) && signer.color() == contact.color();
     }
 
     @Override
@@ -48,6 +71,11 @@ public final class NodeCryptography implements Cryptography {
     @Override
     public boolean verifyStamp(ChunkKey key, Opaque stamp) {
         return credentials.getStampVerifyingKey().verify(createStampMessage(key), stamp.getBytes());
+    }
+
+    private static byte[] createAddressMessage(InetSocketAddress address) {
+        return Arrays.concatenate(
+                ADDRESS_DOMAIN, address.getAddress().getAddress(), Pack.shortToBigEndian((short) address.getPort()));
     }
 
     private static byte[] createStampMessage(ChunkKey key) {

@@ -22,19 +22,29 @@ import org.zinder.zircon.core.model.Sha256;
  * change nothing, and the checksum catches all other damage.
  */
 enum Armor {
-    INVITE,
-    AUTHORITY;
+    INVITE(2),
+    AUTHORITY(1);
 
     static final int MAX_TEXT_BYTES = 1 << 20;
 
-    private static final int VERSION = 1;
     private static final int MAX_PAYLOAD_BYTES = 32_768;
     private static final int CHECKSUM_BYTES = 8;
     private static final int LINE_LENGTH = 64;
     private static final Pattern IGNORED = Pattern.compile("[^A-Za-z0-9+/]+");
 
+    private final int latestVersion;
+
+    Armor(int latestVersion) {
+        this.latestVersion = latestVersion;
+    }
+
+    /** The format version of the buffer that a payload reader has received. */
+    static int getVersion(ByteBuffer payload) {
+        return Byte.toUnsignedInt(payload.get(0));
+    }
+
     String encode(Consumer<ByteBuffer> payloadWriter) {
-        ByteBuffer buffer = ByteBuffer.allocate(MAX_PAYLOAD_BYTES).put((byte) VERSION);
+        ByteBuffer buffer = ByteBuffer.allocate(MAX_PAYLOAD_BYTES).put((byte) latestVersion);
         payloadWriter.accept(buffer);
         buffer.put(computeChecksum(buffer.array(), buffer.position()));
         String body = Base64.getMimeEncoder(LINE_LENGTH, "\n".getBytes(US_ASCII))
@@ -46,9 +56,9 @@ enum Armor {
     <T> T decode(String text, Function<ByteBuffer, T> payloadReader) {
         ByteBuffer buffer = decodeBody(extractBody(text));
         int version = Byte.toUnsignedInt(buffer.get());
-        if (version != VERSION) {
-            throw createError("has format version " + version + ", but this release reads version " + VERSION
-                    + "; upgrade Zircon Vault");
+        if (version < 1 || version > latestVersion) {
+            throw createError("has format version " + version + ", but this release reads up to version "
+                    + latestVersion + "; upgrade Zircon Vault");
         }
         T value;
         try {

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -106,7 +107,12 @@ public final class Authority {
         return new Authority(parameters, Network.create(signingKey, stampKey), signingKey, stampKey, counter);
     }
 
-    private Invite mint(Role role, Color color) {
+    boolean hasMinted(Invite invite) {
+        return Arrays.equals(
+                invite.getCredentials().getNetwork().getAuthorityCertificate(), network.getAuthorityCertificate());
+    }
+
+    Invite mint(Role role, Color color) {
         SigningKey memberKey = SigningKey.generate();
         VerifyingKey publicKey = memberKey.getVerifyingKey();
         byte[] certificate = Certificates.issueMember(signingKey, publicKey, role, color);

@@ -8,16 +8,32 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Seed;
 
 /** Everything that one member needs to join a network. The format is in docs/formats/invite.md. */
 public final class Invite {
     private final NetworkParameters parameters;
     private final Credentials credentials;
 
+    /** The optional fields other than the stamp key, which belongs to {@link #credentials}. */
+    private final SortedMap<Integer, byte[]> fieldsByTag;
+
+    private final List<Seed> seeds;
+
     Invite(NetworkParameters parameters, Credentials credentials) {
+        this(parameters, credentials, new TreeMap<>());
+    }
+
+    private Invite(NetworkParameters parameters, Credentials credentials, SortedMap<Integer, byte[]> fieldsByTag) {
         this.parameters = parameters;
         this.credentials = credentials;
+        this.fieldsByTag = fieldsByTag;
+        this.seeds = SeedIdentities.decode(
+                parameters.seeds(), fieldsByTag.getOrDefault(InviteField.SEED_IDENTITIES.getTag(), new byte[0]));
     }
 
     /** Throws {@link InvalidIdentityException} unless {@code text} holds exactly one intact invite. */
@@ -56,13 +72,36 @@ public final class Invite {
         return parameters.seeds();
     }
 
+    /** The seeds of {@link #getSeeds}, with the identities that the authority knew. */
+    public List<Seed> getSeedsWithIdentities() {
+        return seeds;
+    }
+
+    public Optional<byte[]> findField(InviteField field) {
+        return Optional.ofNullable(fieldsByTag.get(field.getTag())).map(byte[]::clone);
+    }
+
+    /** The same invite with {@code field} set to {@code value}, or without it if {@code value} is empty. */
+    public Invite withField(InviteField field, byte[] value) {
+        return new Invite(parameters, credentials, replaceField(field, value));
+    }
+
     public int getReplicaCount() {
         return parameters.replicaCount();
     }
 
     /** The same identity with other seeds. Seeds are not signed, since every link authenticates its peer. */
     public Invite withSeeds(List<InetSocketAddress> seeds) {
-        return new Invite(new NetworkParameters(seeds, getReplicaCount()), credentials);
+        return new Invite(
+                new NetworkParameters(seeds, getReplicaCount()),
+                credentials,
+                replaceField(InviteField.SEED_IDENTITIES, new byte[0]));
+    }
+
+    private SortedMap<Integer, byte[]> replaceField(InviteField field, byte[] value) {
+        SortedMap<Integer, byte[]> replaced = new TreeMap<>(fieldsByTag);
+        replaced.compute(field.getTag(), (_, _) -> value.length == 0 ? null : value.clone());
+        return replaced;
     }
 
     private static Invite readPayload(ByteBuffer buffer) {
@@ -70,8 +109,25 @@ public final class Invite {
         Network network = Network.read(buffer);
         byte[] certificate = Fields.readBytes(buffer, Credentials.CERTIFICATE_SIZE_BYTES);
         SigningKey signingKey = SigningKey.read(buffer);
-        SigningKey stampKey = buffer.hasRemaining() ? SigningKey.read(buffer) : null;
-        return new Invite(parameters, Credentials.validate(network, certificate, signingKey, stampKey));
+        SortedMap<Integer, byte[]> fieldsByTag = readFields(buffer);
+        SigningKey stampKey = fieldsByTag.remove(InviteField.STAMP_KEY.getTag()) instanceof byte[] encoded
+                ? SigningKey.decode(encoded)
+                : null;
+        return new Invite(parameters, Credentials.validate(network, certificate, signingKey, stampKey), fieldsByTag);
+    }
+
+    private static SortedMap<Integer, byte[]> readFields(ByteBuffer buffer) {
+        SortedMap<Integer, byte[]> fieldsByTag = new TreeMap<>();
+        if (Armor.getVersion(buffer) == 1 && buffer.hasRemaining()) {
+            fieldsByTag.put(InviteField.STAMP_KEY.getTag(), Fields.readBytes(buffer, buffer.remaining()));
+        }
+        while (buffer.hasRemaining()) {
+            int tag = Byte.toUnsignedInt(buffer.get());
+            if (fieldsByTag.put(tag, Fields.readLengthPrefixed(buffer)) != null) {
+                throw new InvalidIdentityException("the invite has more than one field with tag " + tag);
+            }
+        }
+        return fieldsByTag;
     }
 
     private void writePayload(ByteBuffer buffer) {
@@ -79,6 +135,9 @@ public final class Invite {
         credentials.getNetwork().write(buffer);
         buffer.put(credentials.getEncodedCertificate());
         credentials.getSigningKey().write(buffer);
-        credentials.getStampSigningKey().ifPresent(stampKey -> stampKey.write(buffer));
+        byte[] stampKey =
+                credentials.getStampSigningKey().map(SigningKey::encode).orElse(new byte[0]);
+        replaceField(InviteField.STAMP_KEY, stampKey)
+                .forEach((tag, value) -> Fields.writeLengthPrefixed(buffer.put(tag.byteValue()), value));
     }
 }

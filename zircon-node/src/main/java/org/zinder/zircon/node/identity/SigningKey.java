@@ -27,11 +27,20 @@ public final class SigningKey {
     }
 
     static SigningKey read(ByteBuffer buffer) {
-        return new SigningKey(new Ed25519PrivateKeyParameters(Fields.readBytes(buffer, Ed25519.SECRET_KEY_SIZE)));
+        return decode(Fields.readBytes(buffer, Ed25519.SECRET_KEY_SIZE));
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code encoded} has 32 bytes. */
+    static SigningKey decode(byte[] encoded) {
+        return new SigningKey(new Ed25519PrivateKeyParameters(encoded));
+    }
+
+    byte[] encode() {
+        return key.getEncoded();
     }
 
     void write(ByteBuffer buffer) {
-        buffer.put(key.getEncoded());
+        buffer.put(encode());
     }
 
     public byte[] sign(byte[] message) {

@@ -23,6 +23,7 @@ import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.identity.Credentials;
+import org.zinder.zircon.node.identity.ForgedCredentials;
 
 class TunnelHandshakeTest {
     private static final byte[] HPKE_INFO = "zircon 1 tunnel".getBytes(US_ASCII);
@@ -31,6 +32,7 @@ class TunnelHandshakeTest {
     private final Authority authority = createAuthority();
     private final NodeCryptography reader = new NodeCryptography(mintCredentials(Role.READER));
     private final Credentials exit = mintCredentials(Role.VOLUNTEER);
+    private final Credentials middle = mintCredentials(Role.VOLUNTEER);
     private final Handshake handshake = reader.startHandshake();
 
     @ParameterizedTest
@@ -42,6 +44,7 @@ class TunnelHandshakeTest {
 
         assertThat(handshake.getOffer().getSizeBytes()).isEqualTo(NodeCryptography.OFFER_SIZE_BYTES);
         assertThat(acceptance.answer().getSizeBytes()).isEqualTo(NodeCryptography.ANSWER_SIZE_BYTES);
+        assertThat(established.middle()).isEqualTo(middle.getMember());
         assertThat(established.exit()).isEqualTo(credentials.getMember());
         TunnelMessage probe = new TunnelMessage.Probe(7);
         TunnelMessage receipt = new TunnelMessage.Receipt(7);
@@ -75,11 +78,29 @@ class TunnelHandshakeTest {
 
     @Test
     void relayCannotPresentTheCertificateOfAnotherMember() {
-        Acceptance forged = TunnelHandshake.accept(
-                handshake.getOffer().getBytes(),
-                exit.getEncodedCertificate(),
-                mintCredentials(Role.VOLUNTEER).getSigningKey());
+        Acceptance forged = acceptOffer(
+                ForgedCredentials.copyCertificate(exit, mintCredentials(Role.VOLUNTEER)), handshake.getOffer());
         assertThat(handshake.finish(forged.answer())).isNull();
+    }
+
+    @Test
+    void exitNeedsARingNodesEndorsementOfItselfAndOfThisOffer() {
+        Opaque offer = handshake.getOffer();
+        byte[] ofAnotherOffer =
+                endorseOffer(middle, reader.startHandshake().getOffer(), exit).getBytes();
+        System.arraycopy(offer.getBytes(), 0, ofAnotherOffer, 0, offer.getSizeBytes());
+        NodeCryptography exitCryptography = new NodeCryptography(exit);
+
+        assertThat(exitCryptography.acceptHandshake(offer)).isNull();
+        assertThat(List.of(
+                        Opaque.of(ofAnotherOffer),
+                        endorseOffer(middle, offer, mintCredentials(Role.VOLUNTEER)),
+                        endorseOffer(mintCredentials(Role.READER), offer, exit),
+                        endorseOffer(
+                                createAuthority().mintInvite(Role.VOLUNTEER).getCredentials(), offer, exit)))
+                .allMatch(endorsed -> handshake.finish(
+                                exitCryptography.acceptHandshake(endorsed).answer())
+                        == null);
     }
 
     @Test
@@ -166,7 +187,12 @@ class TunnelHandshakeTest {
         return authority.mintInvite(role).getCredentials();
     }
 
-    private static Acceptance acceptOffer(Credentials credentials, Opaque offer) {
-        return new NodeCryptography(credentials).acceptHandshake(offer);
+    private Acceptance acceptOffer(Credentials credentials, Opaque offer) {
+        return new NodeCryptography(credentials).acceptHandshake(endorseOffer(middle, offer, credentials));
+    }
+
+    private static Opaque endorseOffer(Credentials endorser, Opaque offer, Credentials endorsedExit) {
+        return new NodeCryptography(endorser)
+                .endorseOffer(offer, endorsedExit.getMember().id());
     }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.node.crypto.NodeCryptography;
 
@@ -17,12 +18,14 @@ class HandshakeFuzzTest implements FuzzTarget {
 
     @Override
     public List<byte[]> createSeeds() {
-        return List.of(cryptography.startHandshake().getOffer().getBytes());
+        return List.of(cryptography
+                .endorseOffer(cryptography.startHandshake().getOffer(), new NodeId(1, 2))
+                .getBytes());
     }
 
     @Override
     public boolean checkInput(byte[] input) {
-        if (input.length != NodeCryptography.OFFER_SIZE_BYTES) {
+        if (input.length != NodeCryptography.ENDORSED_OFFER_SIZE_BYTES) {
             assertThat(cryptography.acceptHandshake(Opaque.of(input))).isNull();
             assertThat(unansweredHandshake.finish(Opaque.of(Arrays.copyOf(input, NodeCryptography.ANSWER_SIZE_BYTES))))
                     .isNull();

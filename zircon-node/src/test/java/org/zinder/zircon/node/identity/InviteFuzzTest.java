@@ -13,7 +13,8 @@ class InviteFuzzTest implements FuzzTarget {
 
     @Override
     public List<byte[]> createSeeds() {
-        byte[] payload = Armor.INVITE.decode(original.toText(), buffer -> Fields.readBytes(buffer, buffer.remaining()));
+        byte[] payload = Armor.INVITE.decode(
+                InviteTest.readFixture("invite-v2.txt"), buffer -> Fields.readBytes(buffer, buffer.remaining()));
         return List.of(original.toText().getBytes(ISO_8859_1), payload);
     }
 
@@ -31,7 +32,7 @@ class InviteFuzzTest implements FuzzTarget {
             return false;
         }
         assertThat(invite.getMember()).isEqualTo(original.getMember());
-        assertThat(Invite.parse(invite.toText()).getSeeds()).isEqualTo(invite.getSeeds());
+        assertThat(Invite.parse(invite.toText()).getSeedsWithIdentities()).isEqualTo(invite.getSeedsWithIdentities());
         return true;
     }
 }

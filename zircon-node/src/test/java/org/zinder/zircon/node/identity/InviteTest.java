@@ -29,7 +29,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.Sha256;
 
 class InviteTest {
@@ -121,8 +123,27 @@ class InviteTest {
     @Test
     void laterVersionAsksForAnUpgrade() {
         byte[] contents = decodeFixture();
-        contents[0] = 2;
-        assertRejected(encodeWithChecksum(contents), "format version 2");
+        contents[0] = 3;
+        assertRejected(encodeWithChecksum(contents), "format version 3");
+    }
+
+    @Test
+    void versionTwoFixtureOpensAndIsWrittenUnchanged() {
+        String text = readFixture("invite-v2.txt");
+        Invite invite = Invite.parse(text);
+        assertThat(invite.getMember()).isEqualTo(Invite.parse(FIXTURE).getMember());
+        assertThat(invite.getCredentials().getStampSigningKey()).isPresent();
+        assertThat(invite.getSeedsWithIdentities())
+                .map(Seed::identity)
+                .containsExactly(null, new Seed.Identity(new NodeId(5, 6), Color.BLUE));
+        assertThat(invite.toText()).as("with the field of the unknown tag 200").isEqualTo(text);
+    }
+
+    @Test
+    void otherSeedsDoNotInheritIdentities() {
+        Invite invite = Invite.parse(readFixture("invite-v2.txt"));
+        assertThat(invite.withSeeds(invite.getSeeds().reversed()).getSeedsWithIdentities())
+                .allMatch(seed -> seed.identity() == null);
     }
 
     @Test

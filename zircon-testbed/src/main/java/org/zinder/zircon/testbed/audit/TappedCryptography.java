@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.audit;
 
+import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
@@ -9,6 +10,8 @@ import org.zinder.zircon.core.host.Cryptography.Handshake;
 import org.zinder.zircon.core.host.Cryptography.TunnelCipher;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 
 /** Reports a node's handshakes, and the plaintext of its tunnels, to its current interceptor. */
@@ -30,9 +33,25 @@ record TappedCryptography(Cryptography delegate, Supplier<Interceptor> intercept
                     return null;
                 }
                 interceptor.get().onHandshakeFinished(established.cipher());
-                return new Established(established.exit(), wrapCipher(established.cipher(), false));
+                return new Established(
+                        established.middle(), established.exit(), wrapCipher(established.cipher(), false));
             }
         };
+    }
+
+    @Override
+    public Opaque endorseOffer(Opaque offer, NodeId exit) {
+        return delegate.endorseOffer(offer, exit);
+    }
+
+    @Override
+    public Opaque signAddress(InetSocketAddress address) {
+        return delegate.signAddress(address);
+    }
+
+    @Override
+    public boolean verifyAddress(Contact contact, Opaque proof) {
+        return delegate.verifyAddress(contact, proof);
     }
 
     @Override

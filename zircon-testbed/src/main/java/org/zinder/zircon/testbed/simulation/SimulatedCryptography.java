@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.simulation;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,9 @@ import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.StampedChunk;
@@ -39,6 +42,7 @@ public final class SimulatedCryptography implements Cryptography {
     public static @Nullable SimulatedNode revealReader(Opaque offerOrFrame) {
         return switch (offerOrFrame) {
             case Offer offer -> offer.reader;
+            case EndorsedOffer endorsed -> endorsed.offer.reader;
             case Frame frame -> frame.channel.offer.reader;
             default -> null;
         };
@@ -67,19 +71,42 @@ public final class SimulatedCryptography implements Cryptography {
                 if (finished
                         || !(answer instanceof Channel channel)
                         || !channel.offer.equals(offer)
+                        || !channel.endorsed.exit.equals(channel.exit.id())
+                        || channel.endorsed.middle.role() == Role.READER
                         || channel.exit.role() == Role.READER) {
                     return null;
                 }
                 finished = true;
                 offer.firstNodes.forEach(process.node::addAddressHandler);
-                return new Established(channel.exit, new ChannelEnd(channel, true));
+                return new Established(channel.endorsed.middle, channel.exit, new ChannelEnd(channel, true));
             }
         };
     }
 
     @Override
-    public @Nullable Acceptance acceptHandshake(Opaque offer) {
-        if (!(offer instanceof Offer validOffer)) {
+    public Opaque endorseOffer(Opaque offer, NodeId exit) {
+        return offer instanceof Offer validOffer
+                ? new EndorsedOffer(validOffer, process.node.getMember(), exit)
+                : offer;
+    }
+
+    @Override
+    public Opaque signAddress(InetSocketAddress address) {
+        return new AddressProof(process.node.getMember(), address);
+    }
+
+    @Override
+    public boolean verifyAddress(Contact contact, Opaque proof) {
+        return proof instanceof AddressProof(Member signer, InetSocketAddress address)
+                && signer.role() != Role.READER
+                && signer.id().equals(contact.id())
+                && signer.color() == contact.color()
+                && address.equals(contact.address());
+    }
+
+    @Override
+    public @Nullable Acceptance acceptHandshake(Opaque endorsedOffer) {
+        if (!(endorsedOffer instanceof EndorsedOffer validOffer)) {
             return null;
         }
         Channel channel = new Channel(validOffer, process.node.getMember());
@@ -114,6 +141,20 @@ public final class SimulatedCryptography implements Cryptography {
         }
     }
 
+    private record AddressProof(Member signer, InetSocketAddress address) implements Token {
+        @Override
+        public int getSizeBytes() {
+            return NodeCryptography.ADDRESS_PROOF_SIZE_BYTES;
+        }
+    }
+
+    private record EndorsedOffer(Offer offer, Member middle, NodeId exit) implements Token {
+        @Override
+        public int getSizeBytes() {
+            return NodeCryptography.ENDORSED_OFFER_SIZE_BYTES;
+        }
+    }
+
     private static final class Offer implements Token {
         final SimulatedNode reader;
         final List<SimulatedNode> firstNodes = new ArrayList<>(1);
@@ -144,10 +185,12 @@ public final class SimulatedCryptography implements Cryptography {
     /** The exit's answer. Its identity stands for the shared secret. */
     private static final class Channel implements Token {
         final Offer offer;
+        final EndorsedOffer endorsed;
         final Member exit;
 
-        Channel(Offer offer, Member exit) {
-            this.offer = offer;
+        Channel(EndorsedOffer endorsed, Member exit) {
+            this.offer = endorsed.offer;
+            this.endorsed = endorsed;
             this.exit = exit;
         }
 

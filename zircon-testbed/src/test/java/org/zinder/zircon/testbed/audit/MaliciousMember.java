@@ -32,7 +32,7 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 final class MaliciousMember implements Interceptor {
     private static final Duration DELAY = Duration.ofSeconds(3);
 
-    /** Requests or frames that were dropped, delayed or falsified, and handshakes that were answered in a stem. */
+    /** Requests or frames that were dropped, delayed or falsified, and handshakes that were answered by a relay. */
     int misbehaviorCount;
 
     /** Plaintext requests that reached this node in any tunnel in which it posed as the exit. */
@@ -146,9 +146,16 @@ final class MaliciousMember implements Interceptor {
             protocol.onMessage(message);
             return;
         }
-        Cryptography.Acceptance acceptance = host.cryptography().acceptHandshake(open.handshakeOffer());
+        Cryptography.Acceptance acceptance = host.cryptography()
+                .acceptHandshake(
+                        open.position() == Query.TunnelPosition.EXIT
+                                ? open.handshakeOffer()
+                                : host.cryptography()
+                                        .endorseOffer(
+                                                open.handshakeOffer(),
+                                                node.getMember().id()));
         cipherByHop.put(hop, acceptance.cipher());
-        misbehaviorCount += open.position() == Query.TunnelPosition.STEM ? 1 : 0;
+        misbehaviorCount += open.position() == Query.TunnelPosition.EXIT ? 0 : 1;
         hop.link.send(
                 new Message.Response(hop.tunnelId, new Answer.TunnelOpened(acceptance.answer())), TrafficClass.CONTROL);
     }

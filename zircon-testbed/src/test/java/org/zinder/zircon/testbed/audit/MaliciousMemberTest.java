@@ -82,7 +82,7 @@ class MaliciousMemberTest {
             } while (member.misbehaviorCount < MIN_MISBEHAVIOR_COUNT && ++roundCount < MAX_ROUND_COUNT);
 
             assertThat(member.misbehaviorCount).isGreaterThanOrEqualTo(MIN_MISBEHAVIOR_COUNT);
-            if (position == Position.GUARD || position == Position.STEM) {
+            if (position == Position.GUARD || position == Position.STEM || position == Position.MIDDLE) {
                 assertThat(member.openedRequestCount).isZero();
             }
         }

@@ -3,10 +3,13 @@ package org.zinder.zircon.testbed.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
@@ -15,14 +18,16 @@ class SimulatedCryptographyTest {
     private static final TunnelMessage MESSAGE = new TunnelMessage.Probe(1);
 
     private final SimulatedNetwork network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
+    private final Map<Cryptography, NodeId> idByCryptography = new HashMap<>();
+    private final Cryptography middle = createCryptography(Role.VOLUNTEER);
     private final Cryptography reader = createCryptography(Role.READER);
     private final Cryptography exit = createCryptography(Role.VOLUNTEER);
 
     @Test
     void frameOpensOnceAndOnlyAtTheOtherEndOfItsChannel() {
         Cryptography.Handshake handshake = reader.startHandshake();
-        Cryptography.Acceptance acceptance = exit.acceptHandshake(handshake.getOffer());
-        Cryptography.Acceptance relay = createCryptography(Role.VOLUNTEER).acceptHandshake(handshake.getOffer());
+        Cryptography.Acceptance acceptance = acceptOffer(exit, handshake.getOffer());
+        Cryptography.Acceptance relay = acceptOffer(createCryptography(Role.VOLUNTEER), handshake.getOffer());
         Cryptography.TunnelCipher readerCipher =
                 handshake.finish(acceptance.answer()).cipher();
 
@@ -39,9 +44,9 @@ class SimulatedCryptographyTest {
         Cryptography.Handshake handshake = reader.startHandshake();
 
         assertThat(handshake.finish(
-                        exit.acceptHandshake(reader.startHandshake().getOffer()).answer()))
+                        acceptOffer(exit, reader.startHandshake().getOffer()).answer()))
                 .isNull();
-        assertThat(handshake.finish(reader.acceptHandshake(handshake.getOffer()).answer()))
+        assertThat(handshake.finish(acceptOffer(reader, handshake.getOffer()).answer()))
                 .isNull();
     }
 
@@ -56,6 +61,13 @@ class SimulatedCryptographyTest {
     }
 
     private Cryptography createCryptography(Role role) {
-        return network.createNode(role).startHost().cryptography();
+        SimulatedNode node = network.createNode(role);
+        Cryptography cryptography = node.startHost().cryptography();
+        idByCryptography.put(cryptography, node.getMember().id());
+        return cryptography;
+    }
+
+    private Cryptography.Acceptance acceptOffer(Cryptography acceptor, Opaque offer) {
+        return acceptor.acceptHandshake(middle.endorseOffer(offer, idByCryptography.get(acceptor)));
     }
 }

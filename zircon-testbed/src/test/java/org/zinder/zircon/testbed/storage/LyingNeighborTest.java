@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -24,7 +25,9 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborView;
@@ -161,6 +164,21 @@ class LyingNeighborTest {
         @Override
         public Handshake startHandshake() {
             return delegate.startHandshake();
+        }
+
+        @Override
+        public Opaque endorseOffer(Opaque offer, NodeId exit) {
+            return delegate.endorseOffer(offer, exit);
+        }
+
+        @Override
+        public Opaque signAddress(InetSocketAddress address) {
+            return delegate.signAddress(address);
+        }
+
+        @Override
+        public boolean verifyAddress(Contact contact, Opaque proof) {
+            return delegate.verifyAddress(contact, proof);
         }
 
         @Override
