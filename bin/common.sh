@@ -77,10 +77,20 @@ run_build() {
   "$JAVA_HOME/bin/java" -cp "$jar" org.zinder.zircon.cli.ClassFileUpgrade "$jar"
   mkdir -p "$build_directory"
   cp "$staging_directory/zircon-node/target/classes/org/zinder/zircon/node/runtime/node.options" "$build_directory"
+  unpack_native_libraries "$jar"
   mv "$jar" "$build_directory"
   record_startup_cache "$JAVA_HOME/bin/java" "$build_directory" "$staging_directory" >>"$log_file" 2>&1 ||
     echo "zircon: commands will start more slowly, because recording the start-up cache failed; see $log_file"
   delete_old_builds
+}
+
+# Otherwise each start extracts them into the temporary directory, which fails on a full file system.
+unpack_native_libraries() {
+  local sqlite_directory
+  sqlite_directory=org/sqlite/native/$("$JAVA_HOME/bin/java" -cp "$1" org.sqlite.util.OSInfo)
+  (cd "$staging_directory" && "$JAVA_HOME/bin/jar" -xf "$1" META-INF/native/ "$sqlite_directory/")
+  mkdir -p "$build_directory/native"
+  mv "$staging_directory"/{META-INF/native,"$sqlite_directory"}/* "$build_directory/native"
 }
 
 # Writes client.aot next to zircon.jar. Arguments: the java program, the JAR's directory, a temporary directory.

@@ -15,7 +15,10 @@ import org.zinder.zircon.core.model.StampedChunk;
  * Callers bound the number of pending operations.
  */
 public interface ChunkStore {
-    /** Calls back with the verified chunk, or with null if it is absent. A corrupt chunk is deleted and is a fault. */
+    /**
+     * Calls back with the verified chunk, or with null if it is absent. A corrupt chunk is deleted. An unreadable one is
+     * kept, but hidden from all queries until it can be read again. Both are faults.
+     */
     void read(ChunkKey key, Consumer<@Nullable StampedChunk> callback);
 
     /** Looks {@code key} up in the index, without reading the chunk. */
@@ -44,8 +47,13 @@ public interface ChunkStore {
     /** The limit of {@link #getUsedBytes}. It decreases while the file system has less space than the quota. */
     long getCapacityBytes();
 
-    /** Increases whenever the store loses a chunk other than by {@link #delete}, or fails to answer a query. */
+    /** Increases whenever the store loses or recovers a chunk by itself, or fails to answer a query. */
     long getFaultCount();
+
+    /** False while writes and deletions fail because of the disk. The store probes the disk and recovers by itself. */
+    default boolean isWritable() {
+        return true;
+    }
 
     /** The bytes that a chunk costs to store and to repair. In the simulator one key represents many chunks. */
     default long getCostBytes(ChunkKey key) {

@@ -5,8 +5,8 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.support.Backoff;
 
 /**
- * Reads stored chunks, since the store verifies what it reads and drops a corrupt chunk, which counts as a replica until
- * then. Samples cover the store about once a month. One fault suggests more, so it starts a full pass.
+ * Reads stored chunks, since a corrupt or unreadable chunk counts as a replica until the store has tried to read it.
+ * Samples cover the store about once a month. One fault suggests more, so it starts a full pass.
  */
 final class Scrubber {
     private static final Duration SAMPLING_CYCLE_DURATION = Duration.ofDays(30);

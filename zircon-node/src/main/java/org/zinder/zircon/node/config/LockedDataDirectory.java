@@ -26,12 +26,13 @@ public final class LockedDataDirectory implements Closeable {
     private final DirectoryLock lock;
     private final Invite invite;
     private final String apiToken;
+    private final ApiUrlFile apiUrlFile;
 
     private LockedDataDirectory(DataDirectory layout, DirectoryLock lock, Invite invite) throws IOException {
         this.layout = layout;
         this.lock = lock;
         this.invite = invite;
-        Files.deleteIfExists(layout.getApiUrlFile());
+        this.apiUrlFile = new ApiUrlFile(layout.getApiUrlFile());
         checkFormatVersion();
         storeInvite();
         this.apiToken = loadOrCreateToken();
@@ -76,16 +77,16 @@ public final class LockedDataDirectory implements Closeable {
     }
 
     /** Makes {@link DataDirectory#findEndpoint} return the API at {@code address}. */
-    public ApiEndpoint publishEndpoint(InetSocketAddress address) throws IOException {
+    public ApiEndpoint publishEndpoint(InetSocketAddress address) {
         URI url = URI.create("http://" + Addresses.format(address));
-        writeLine(layout.getApiUrlFile(), url.toString());
+        apiUrlFile.publishUrl(url);
         return new ApiEndpoint(url, apiToken);
     }
 
     @Override
     public void close() throws IOException {
         try (lock) {
-            Files.deleteIfExists(layout.getApiUrlFile());
+            apiUrlFile.close();
         }
     }
 
@@ -110,10 +111,13 @@ public final class LockedDataDirectory implements Closeable {
         }
     }
 
-    /** A new copy of the same identity's invite may bring other seeds. */
+    /** A new copy of the same identity's invite may bring other seeds. An unchanged one needs no disk space. */
     private void storeInvite() throws IOException {
         layout.checkInvite(invite);
-        invite.write(layout.getInviteFile());
+        Path file = layout.getInviteFile();
+        if (Files.notExists(file) || !Invite.read(file).toText().equals(invite.toText())) {
+            invite.write(file);
+        }
     }
 
     private String loadOrCreateToken() throws IOException {

@@ -7,6 +7,7 @@ import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.runtime.StatusReport.Problem;
+import org.zinder.zircon.node.store.DiskHealth;
 
 /** The conditions that a status report explains to the operator, most serious first. */
 enum Diagnosis {
@@ -22,6 +23,18 @@ enum Diagnosis {
             "error",
             "This node sees far fewer nodes than it used to, so it is probably cut off from most of the network. Until"
                     + " they return it serves what it holds, but confirms no insert and reports nothing as missing."),
+    DISK_ERROR(
+            "error",
+            "The disk under the data directory returns errors or is read-only, so this node stores no new chunks and"
+                    + " serves only those that it can read. The log has the error. Check the disk and its mount."),
+    UNREADABLE_CHUNKS(
+            "warning",
+            "Some stored chunks cannot be read, so the disk may be failing. They no longer count as copies, and the"
+                    + " node keeps retrying them. Check the disk's health."),
+    FILE_SYSTEM_FULL(
+            "warning",
+            "The file system under the data directory is full. This node serves what it holds, but its store cannot"
+                    + " grow. Free some disk space."),
     NETWORK_TOO_SMALL(
             "warning",
             "The network is too small. It needs at least 16 reachable volunteers or publishers; start more nodes."),
@@ -31,8 +44,8 @@ enum Diagnosis {
                     + " its UDP port in your router or set --port-mapping upnp, and allow the port in your firewall."),
     DISK_FULL(
             "info",
-            "The quota or the file system is full, so this node covers fewer keys. Nothing is lost. To hold more, raise"
-                    + " 'storage', or free disk space if the capacity shown is far below it."),
+            "The store is full, so this node covers fewer keys. To hold more, raise 'storage', or free disk space if"
+                    + " the capacity shown is far below it."),
     JOINING("info", "Joining the network, which needs at least 16 reachable nodes."),
     CATCHING_UP("info", "Catching up with its neighbors on which chunks it should hold. No action is needed."),
     NO_TUNNELS("info", "Building tunnels. Fetches answer retry-later until one is ready.");
@@ -50,10 +63,10 @@ enum Diagnosis {
         this.message = message;
     }
 
-    static List<Problem> findProblems(NodeStatus status, Duration uptime) {
+    static List<Problem> findProblems(NodeStatus status, DiskHealth disk, Duration uptime) {
         List<Problem> problems = new ArrayList<>();
         for (Diagnosis diagnosis : values()) {
-            if (diagnosis.appliesTo(status, uptime.compareTo(JOIN_GRACE_PERIOD) < 0)) {
+            if (diagnosis.appliesTo(status, disk, uptime.compareTo(JOIN_GRACE_PERIOD) < 0)) {
                 problems.add(
                         new Problem(StatusReport.formatConstant(diagnosis), diagnosis.severity, diagnosis.message));
             }
@@ -61,7 +74,7 @@ enum Diagnosis {
         return problems;
     }
 
-    private boolean appliesTo(NodeStatus status, boolean isNew) {
+    private boolean appliesTo(NodeStatus status, DiskHealth disk, boolean isNew) {
         boolean hasLinks = status.links().total() > 0;
         boolean isSettled = hasLinks && !isNew;
         boolean donatesDisk = status.role() != Role.READER;
@@ -72,9 +85,12 @@ enum Diagnosis {
             case INVITE_CONFLICT -> status.inviteConflict();
             case NO_PEERS -> !hasLinks && !isNew;
             case CUT_OFF -> isSettled && !status.networkIntact() && status.networkSize() > 0;
+            case DISK_ERROR -> disk.failing();
+            case UNREADABLE_CHUNKS -> disk.unreadableSlotCount() > 0;
+            case FILE_SYSTEM_FULL -> disk.fileSystemFull();
             case NETWORK_TOO_SMALL -> isSettled && status.networkSize() > 0 && knownSize < MIN_NETWORK_SIZE;
             case NOT_REACHABLE -> isSettled && donatesDisk && !isReachable;
-            case DISK_FULL -> donatesDisk && status.storage().full();
+            case DISK_FULL -> donatesDisk && status.storage().full() && !disk.failing();
             case JOINING -> isNew && !status.ready();
             case CATCHING_UP ->
                 isSettled && donatesDisk && isReachable && !status.storage().synced();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.storage.StorageStatus;
+import org.zinder.zircon.node.store.DiskHealth;
 
 /**
  * The body of {@code GET /v1/status}. It contains no key and no peer ({@code no-traces}).
@@ -28,10 +29,12 @@ public record StatusReport(
         int networkSize,
         boolean networkIntact,
         StorageStatus storage,
+        DiskHealth disk,
         Bandwidth bandwidth,
         Map<String, Long> counters) {
 
-    static StatusReport create(NodeStatus status, Duration uptime, Bandwidth bandwidth, long failedTaskCount) {
+    static StatusReport create(
+            NodeStatus status, DiskHealth disk, Duration uptime, Bandwidth bandwidth, long failedTaskCount) {
         Map<String, Long> counters = new TreeMap<>(status.counters());
         counters.put("task_failures", failedTaskCount);
         return new StatusReport(
@@ -39,12 +42,13 @@ public record StatusReport(
                 formatConstant(status.role()),
                 formatConstant(status.reachability()),
                 uptime.toSeconds(),
-                Diagnosis.findProblems(status, uptime),
+                Diagnosis.findProblems(status, disk, uptime),
                 status.links(),
                 status.tunnelCount(),
                 status.networkSize(),
                 status.networkIntact(),
                 status.storage(),
+                disk,
                 bandwidth,
                 counters);
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.zinder.zircon.core.ProtocolNode;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
@@ -18,6 +19,7 @@ import org.zinder.zircon.node.crypto.NodeCryptography;
 import org.zinder.zircon.node.http.ApiServer;
 import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.portmapping.PortMapper;
+import org.zinder.zircon.node.store.DiskHealth;
 import org.zinder.zircon.node.store.SqliteChunkStore;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
 import org.zinder.zircon.node.transport.QuicTransport;
@@ -33,6 +35,7 @@ public final class ZirconNode implements AutoCloseable {
     private final QuicTransport transport;
     private final ProtocolNode protocol;
     private final LocalChunkNetwork chunkNetwork;
+    private final Supplier<DiskHealth> diskHealth;
     private final ApiEndpoint apiEndpoint;
     private long startNanos;
 
@@ -53,6 +56,7 @@ public final class ZirconNode implements AutoCloseable {
                 ? new EmptyChunkStore(loop)
                 : resources.push(SqliteChunkStore.open(
                         layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
+        diskHealth = chunkStore instanceof SqliteChunkStore store ? store::getHealth : () -> DiskHealth.HEALTHY;
         transport = resources.push(bindTransport(config, invite, hooks, loop));
         if (config.mapsPort()) {
             resources.push(PortMapper.start(transport.getLocalAddress().getPort()));
@@ -126,6 +130,7 @@ public final class ZirconNode implements AutoCloseable {
                     transport.getUplinkBytesPerSecond());
             return StatusReport.create(
                     protocol.getStatus(),
+                    diskHealth.get(),
                     Duration.ofNanos(loop.getNanoTime() - startNanos),
                     bandwidth,
                     loop.getFailedTaskCount());
@@ -182,7 +187,7 @@ public final class ZirconNode implements AutoCloseable {
     private ApiServer startApiServer(InetSocketAddress address, String token) throws IOException {
         try {
             return ApiServer.start(
-                    address, token, chunkNetwork, this::getStatus, () -> PrometheusText.render(getStatus()));
+                    address, token, chunkNetwork, this::getStatus, () -> StatusMetrics.render(getStatus()));
         } catch (IOException exception) {
             throw new IOException(
                     "cannot listen on TCP address " + Addresses.format(address) + ": " + exception.getMessage()

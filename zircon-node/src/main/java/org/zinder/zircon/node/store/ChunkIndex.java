@@ -16,8 +16,8 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /**
- * One connection to the index. Every slot below {@link #getSlotCount} is in exactly one of two tables: it holds the chunk
- * of a key, or it is free.
+ * One connection to the index. Every slot below {@link #getSlotCount} is in exactly one of three tables: it holds the
+ * chunk of a key, it is free, or it is in {@link Quarantine}.
  */
 final class ChunkIndex implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkIndex.class);
@@ -29,10 +29,12 @@ final class ChunkIndex implements AutoCloseable {
             "PRAGMA journal_mode = WAL",
             "PRAGMA wal_autocheckpoint = 256",
             "CREATE TABLE IF NOT EXISTS chunks (key BLOB PRIMARY KEY, slot INTEGER NOT NULL UNIQUE) WITHOUT ROWID",
-            "CREATE TABLE IF NOT EXISTS free_slots (slot INTEGER PRIMARY KEY)");
+            "CREATE TABLE IF NOT EXISTS free_slots (slot INTEGER PRIMARY KEY)",
+            Quarantine.SCHEMA);
 
     private static final String AUDIT_QUERY = """
             SELECT (SELECT count(*) FROM free_slots WHERE slot >= ?1 AND slot < ?2)
+                 + (SELECT count(*) FROM quarantined_slots WHERE slot >= ?1 AND slot < ?2)
                  + (SELECT count(*) FROM chunks AS by_slot WHERE slot >= ?1 AND slot < ?2 AND typeof(key) = 'blob'
                         AND slot = (SELECT slot FROM chunks WHERE key = by_slot.key))""";
 
@@ -64,12 +66,16 @@ final class ChunkIndex implements AutoCloseable {
         }
     }
 
+    Quarantine getQuarantine() {
+        return new Quarantine(connection);
+    }
+
     OptionalLong findSlot(ChunkKey key) throws SQLException {
-        return querySlot("SELECT slot FROM chunks WHERE key = ?", (Object) key.toBytes());
+        return querySlot(connection, "SELECT slot FROM chunks WHERE key = ?", (Object) key.toBytes());
     }
 
     OptionalLong findLowestFreeSlot() throws SQLException {
-        return querySlot("SELECT slot FROM free_slots ORDER BY slot LIMIT 1");
+        return querySlot(connection, "SELECT slot FROM free_slots ORDER BY slot LIMIT 1");
     }
 
     /** The first {@code maxCount} keys above the byte string {@code lowerBound}, up to and including {@code last}. */
@@ -89,11 +95,12 @@ final class ChunkIndex implements AutoCloseable {
     }
 
     long getSlotCount() throws SQLException {
-        long lastUsed =
-                querySlot("SELECT slot FROM chunks ORDER BY slot DESC LIMIT 1").orElse(-1);
-        long lastFree = querySlot("SELECT slot FROM free_slots ORDER BY slot DESC LIMIT 1")
-                .orElse(-1);
-        return Math.max(lastUsed, lastFree) + 1;
+        long lastSlot = -1;
+        for (String table : List.of("chunks", "free_slots", "quarantined_slots")) {
+            String sql = "SELECT slot FROM " + table + " ORDER BY slot DESC LIMIT 1";
+            lastSlot = Math.max(lastSlot, querySlot(connection, sql).orElse(-1));
+        }
+        return lastSlot + 1;
     }
 
     long countFreeSlots() throws SQLException {
@@ -141,6 +148,11 @@ final class ChunkIndex implements AutoCloseable {
         connection.update("BEGIN IMMEDIATE");
     }
 
+    /** Gives the transaction a page to write, without changing any content. */
+    void rewriteHeader() throws SQLException {
+        connection.executeOnce("PRAGMA user_version = 0");
+    }
+
     void commitTransaction() throws SQLException {
         connection.update("COMMIT");
     }
@@ -169,7 +181,7 @@ final class ChunkIndex implements AutoCloseable {
         }
     }
 
-    private OptionalLong querySlot(String sql, Object... parameters) throws SQLException {
+    static OptionalLong querySlot(SqlConnection connection, String sql, Object... parameters) throws SQLException {
         OptionalLong slot = connection.queryLong(sql, parameters);
         if (slot.isPresent() && (slot.getAsLong() < 0 || slot.getAsLong() > MAX_SLOT)) {
             throw SqlConnection.createCorruptionError("the index holds a slot number that is out of range");

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,19 @@ final class Database {
     /** At one step a second, a store of 50 GB is audited once a day. */
     static final int AUDITED_SLOTS_PER_STEP = 16;
 
+    /** The steps between two probes of a disk that refused a write. */
+    static final int STEPS_PER_PROBE = 8;
+
+    /** A read of a bad sector can block the writer for seconds, so the steps between retries double up to this. */
+    static final int MAX_STEPS_PER_QUARANTINE_RETRY = 512;
+
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
     private final Path directory;
     private final SlotFile slots;
     private final long quotaSlotCount;
     private final List<IndexReader> readers;
+    private final DiskMonitor monitor;
     private final AtomicLong faultCount = new AtomicLong();
 
     private @Nullable ChunkIndex index;
@@ -38,7 +46,10 @@ final class Database {
     /** Starts anywhere, so that a node that restarts often still audits all of its slots. */
     private long auditCursor = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
 
-    private volatile boolean failing;
+    private long stepCount;
+    private long quarantineCursor;
+    private int stepsPerQuarantineRetry = 1;
+
     private volatile boolean corrupt;
     private volatile boolean complete;
     private volatile Occupancy occupancy = Occupancy.EMPTY;
@@ -53,11 +64,34 @@ final class Database {
         this.slots = slots;
         this.quotaSlotCount = StoreLayout.getSlotLimit(quotaBytes);
         this.readers = readers;
+        this.monitor = new DiskMonitor(directory, slots);
     }
 
     /** Whether the index is open and describes every record, so that a key that it lacks is absent. */
     boolean isComplete() {
         return complete && !corrupt;
+    }
+
+    /** Whether a key in the index can be counted as a replica. */
+    boolean isReadable() {
+        return monitor.getState() != DiskMonitor.State.UNREADABLE;
+    }
+
+    boolean isWritable() {
+        return isComplete() && monitor.getState() == DiskMonitor.State.WRITABLE;
+    }
+
+    DiskHealth getHealth() {
+        DiskMonitor.State state = monitor.getState();
+        boolean isGrowthBlocked = getGrowthSlotCount() == 0 && occupancy.slotCount() < quotaSlotCount;
+        return new DiskHealth(
+                state.compareTo(DiskMonitor.State.FAILING) >= 0,
+                state == DiskMonitor.State.NO_SPACE || isGrowthBlocked,
+                getQuarantinedSlotCount());
+    }
+
+    long getQuarantinedSlotCount() {
+        return occupancy.quarantinedSlotCount();
     }
 
     long getChunkCount() {
@@ -80,14 +114,19 @@ final class Database {
     /** If {@code failure} shows that the index is corrupt, the next {@link #runMaintenance} replaces it. */
     void reportFailure(Exception failure) {
         if (!SqlConnection.isCorruption(failure)) {
-            if (!failing) {
-                failing = true;
-                LOG.warn("The chunk store in {} has a disk error and will retry: {}", directory, failure.toString());
-            }
+            monitor.onFailure(failure);
         } else if (!corrupt) {
             corrupt = true;
             recordFault();
             LOG.warn("The chunk index in {} is corrupt and will be rebuilt: {}", directory, failure.toString());
+        }
+    }
+
+    /** Reports that a chunk stays in the index although its slot is unreadable. */
+    void reportQuarantineFailure(UnreadableSlotException failure) {
+        // A full queue or a rebuild also refuses a change, and says nothing about the disk.
+        if (monitor.getState() != DiskMonitor.State.WRITABLE) {
+            monitor.onQuarantineFailure(failure);
         }
     }
 
@@ -124,8 +163,12 @@ final class Database {
             if (!complete) {
                 return indexRecords();
             }
+            if (++stepCount % STEPS_PER_PROBE == 0 && !isWritable()) {
+                runTransaction(Transaction::probeDisk);
+            }
             auditIndex(writer);
-            return compactSlots();
+            boolean hasRestoredSlots = retryQuarantinedSlots(writer.getQuarantine());
+            return compactSlots() || hasRestoredSlots;
         } catch (IOException | SQLException | RuntimeException e) {
             reportFailure(e);
             // A fresh index that is corrupt again means a failing disk, which must not cause a busy loop.
@@ -145,7 +188,10 @@ final class Database {
         ChunkIndex opened = ChunkIndex.openWriter(directory);
         index = opened;
         try {
-            occupancy = new Occupancy(opened.getSlotCount(), opened.countFreeSlots());
+            occupancy = new Occupancy(
+                    opened.getSlotCount(),
+                    opened.countFreeSlots(),
+                    opened.getQuarantine().countSlots());
             if (occupancy.slotCount() > slots.getSlotCount() || occupancy.getChunkCount() < 0) {
                 throw SqlConnection.createCorruptionError("the index describes more slots than the file has");
             }
@@ -179,7 +225,7 @@ final class Database {
             complete = true;
             LOG.info("The chunk store holds {} chunks", getChunkCount());
         }
-        return !complete || needsCompaction();
+        return !complete || needsCompaction() || getQuarantinedSlotCount() > 0;
     }
 
     /** SQLite has no page checksums, so one flipped bit can hide keys from lookups without causing an error. */
@@ -189,13 +235,36 @@ final class Database {
         writer.auditSlots(startSlot, auditCursor);
     }
 
+    /** Reads quarantined slots in rotation until one fails, and returns whether any was readable. */
+    private boolean retryQuarantinedSlots(Quarantine quarantine) throws IOException, SQLException {
+        long initialCount = getQuarantinedSlotCount();
+        if (initialCount == 0 || stepCount % stepsPerQuarantineRetry != 0) {
+            return false;
+        }
+        stepsPerQuarantineRetry = Math.min(2 * stepsPerQuarantineRetry, MAX_STEPS_PER_QUARANTINE_RETRY);
+        runTransaction(transaction -> {
+            for (int count = 0; count < Math.min(initialCount, MAX_CHANGES_PER_TRANSACTION); count++) {
+                OptionalLong nextSlot = quarantine.findLowestSlot(quarantineCursor);
+                long slot = (nextSlot.isPresent() ? nextSlot : quarantine.findLowestSlot(0)).orElseThrow();
+                quarantineCursor = slot + 1;
+                if (!transaction.retryQuarantinedSlot(slot)) {
+                    return;
+                }
+                stepsPerQuarantineRetry = 1;
+            }
+        });
+        return getQuarantinedSlotCount() < initialCount;
+    }
+
+    /** Returns whether the file has shrunk and is still too large. */
     private boolean compactSlots() throws IOException, SQLException {
+        long initialSlotCount = occupancy.slotCount();
         if (needsCompaction()) {
             long count = Math.min(occupancy.slotCount() - quotaSlotCount, MAX_CHANGES_PER_TRANSACTION);
             runTransaction(transaction -> transaction.compactSlots(count));
             slots.truncate(occupancy.slotCount());
         }
-        return needsCompaction();
+        return occupancy.slotCount() < initialSlotCount && needsCompaction();
     }
 
     /** The file exceeds the quota only after an operator has lowered it. */
@@ -207,24 +276,27 @@ final class Database {
         if (index == null) {
             throw new SQLException("the chunk index is closed");
         }
+        Transaction transaction = new Transaction(index, slots, occupancy);
         try {
-            Transaction transaction = new Transaction(index, slots, occupancy);
+            index.beginTransaction();
             changes.apply(transaction);
             occupancy = transaction.commit();
-            faultCount.addAndGet(transaction.getLostChunkCount());
+            faultCount.addAndGet(transaction.getFaultCount());
         } catch (IOException | SQLException | RuntimeException e) {
             index.rollBackTransaction();
             throw e;
         }
-        if (failing) {
-            failing = false;
-            LOG.info("The chunk store in {} can write again", directory);
+        if (transaction.hasWrittenRecords()) {
+            monitor.onRecordsWritten();
         }
     }
 
     private void updateSlotLimit() {
-        long growthSlotCount =
-                Math.max(0, slots.getUsableBytes() - FREE_SPACE_RESERVE_BYTES) / StoreLayout.SLOT_COST_BYTES;
-        slotLimit = Math.min(quotaSlotCount, occupancy.slotCount() + growthSlotCount);
+        monitor.measureSpace();
+        slotLimit = Math.min(quotaSlotCount, occupancy.slotCount() + getGrowthSlotCount());
+    }
+
+    private long getGrowthSlotCount() {
+        return Math.max(0, monitor.getUsableBytes() - FREE_SPACE_RESERVE_BYTES) / StoreLayout.SLOT_COST_BYTES;
     }
 }

@@ -1,10 +1,10 @@
 package org.zinder.zircon.node.store;
 
-/** The number of slots that the index describes, and how many of them are free. */
-record Occupancy(long slotCount, long freeSlotCount) {
-    static final Occupancy EMPTY = new Occupancy(0, 0);
+/** The number of slots that the index describes, and how many of them are free or quarantined. */
+record Occupancy(long slotCount, long freeSlotCount, long quarantinedSlotCount) {
+    static final Occupancy EMPTY = new Occupancy(0, 0, 0);
 
     long getChunkCount() {
-        return slotCount - freeSlotCount;
+        return slotCount - freeSlotCount - quarantinedSlotCount;
     }
 }

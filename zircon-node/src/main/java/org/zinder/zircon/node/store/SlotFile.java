@@ -42,21 +42,24 @@ class SlotFile implements Closeable {
         }
     }
 
-    /** Returns null if the record is incomplete, unreadable or fails its checksum. */
+    /**
+     * Returns null if the record is incomplete or fails its checksum.
+     *
+     * @throws UnreadableSlotException if the disk returns an error instead of bytes
+     */
     @Nullable
-    StampedChunk read(long slot) throws ClosedChannelException {
+    StampedChunk read(long slot) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(RECORD_SIZE_BYTES);
         try {
             while (buffer.hasRemaining()) {
-                if (channel.read(buffer, slot * RECORD_SIZE_BYTES + buffer.position()) < 0) {
+                if (readBytes(buffer, slot * RECORD_SIZE_BYTES + buffer.position()) < 0) {
                     return null;
                 }
             }
         } catch (ClosedChannelException e) {
             throw e;
         } catch (IOException e) {
-            // A bad sector costs one chunk. The drive remaps it when the slot is written again.
-            return null;
+            throw new UnreadableSlotException(e);
         }
         byte[] record = buffer.array();
         if (buffer.getInt(0) != computeChecksum(record)) {
@@ -69,7 +72,7 @@ class SlotFile implements Closeable {
 
     /** Returns null unless the slot holds the intact chunk of {@code expectedKey}. */
     @Nullable
-    StampedChunk readVerified(long slot, ChunkKey expectedKey) throws ClosedChannelException {
+    StampedChunk readVerified(long slot, ChunkKey expectedKey) throws IOException {
         StampedChunk stored = read(slot);
         return stored != null && stored.getKey().equals(expectedKey) ? stored : null;
     }
@@ -79,9 +82,17 @@ class SlotFile implements Closeable {
                 .put(STAMP_OFFSET, stampedChunk.stamp().getBytes())
                 .put(CHUNK_OFFSET, stampedChunk.chunk().getBytes());
         buffer.putInt(0, computeChecksum(buffer.array()));
-        while (buffer.hasRemaining()) {
-            channel.write(buffer, slot * RECORD_SIZE_BYTES + buffer.position());
-        }
+        writeBuffer(slot, buffer);
+    }
+
+    /** Fills {@code slot} with zeros, which are no valid record. */
+    void clear(long slot) throws IOException {
+        writeBuffer(slot, ByteBuffer.allocate(RECORD_SIZE_BYTES));
+    }
+
+    /** Returns the number of bytes read, or -1 at the end of the file. */
+    int readBytes(ByteBuffer buffer, long position) throws IOException {
+        return channel.read(buffer, position);
     }
 
     /** Makes all records and the file's length durable. */
@@ -98,13 +109,24 @@ class SlotFile implements Closeable {
     }
 
     /** The space that the file system has left for this user. */
-    long getUsableBytes() {
-        return directory.toFile().getUsableSpace();
+    long getUsableBytes() throws IOException {
+        long usableBytes = directory.toFile().getUsableSpace();
+        // Both methods return 0 for an error.
+        if (usableBytes == 0 && directory.toFile().getTotalSpace() == 0) {
+            throw new IOException("cannot measure the free space of " + directory);
+        }
+        return usableBytes;
     }
 
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    private void writeBuffer(long slot, ByteBuffer buffer) throws IOException {
+        while (buffer.hasRemaining()) {
+            channel.write(buffer, slot * RECORD_SIZE_BYTES + buffer.position());
+        }
     }
 
     private static boolean tryLock(FileChannel channel) throws IOException {

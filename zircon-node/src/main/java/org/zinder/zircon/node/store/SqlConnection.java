@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.store;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -18,6 +19,12 @@ import org.sqlite.SQLiteException;
 final class SqlConnection implements AutoCloseable {
     private static final int PAGE_CACHE_KIBIBYTES = 256;
     private static final int BUSY_TIMEOUT_MILLIS = 5_000;
+
+    /**
+     * The VFS {@code unix-excl} keeps the index of the write-ahead log on the heap. The default maps a file for it, which
+     * a full file system cannot create.
+     */
+    private static final String URI_OPTIONS = File.separatorChar == '/' ? "?vfs=unix-excl" : "";
 
     /** Every statement is fixed and valid, so each of these codes means that the file's contents are wrong. */
     private static final Set<Integer> CORRUPTION_CODES = Set.of(
@@ -43,7 +50,7 @@ final class SqlConnection implements AutoCloseable {
         config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
         config.setGetGeneratedKeys(false);
         // The driver reads a question mark in a plain path as the start of its options. A URI escapes it.
-        connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+        connection = config.createConnection("jdbc:sqlite:" + file.toUri() + URI_OPTIONS);
         // On macOS only this flushes the drive's cache. The driver's enableFullSync misspells it, which SQLite ignores.
         executeOnce("PRAGMA fullfsync = ON");
     }

@@ -75,11 +75,12 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
         lookups.submit(
                 index -> {
                     OptionalLong slot = findSlot(index, key);
-                    StampedChunk stored = slot.isPresent() ? slots.readVerified(slot.getAsLong(), key) : null;
-                    if (stored == null && slot.isPresent()) {
+                    if (slot.isPresent()) {
+                        readSlot(slot.getAsLong(), key, callback, onFailure);
+                    } else if (isQuarantined(index, key)) {
                         verifyInWriter(key, callback, onFailure);
                     } else {
-                        deliver(() -> callback.accept(stored));
+                        deliver(() -> callback.accept(null));
                     }
                 },
                 onFailure);
@@ -90,7 +91,11 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
         lookups.submit(
                 index -> {
                     boolean isStored = findSlot(index, key).isPresent();
-                    deliver(() -> callback.accept(isStored));
+                    if (isStored ? !database.isReadable() : isQuarantined(index, key)) {
+                        deliverFault(() -> callback.accept(false));
+                    } else {
+                        deliver(() -> callback.accept(isStored));
+                    }
                 },
                 () -> deliverFault(() -> callback.accept(false)));
     }
@@ -154,12 +159,21 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
             lastMaintenanceNanos = nowNanos;
             committer.scheduleStep();
         }
-        return database.getSlotLimit() * Chunk.SIZE_BYTES;
+        return Math.max(0, database.getSlotLimit() - database.getQuarantinedSlotCount()) * Chunk.SIZE_BYTES;
     }
 
     @Override
     public long getFaultCount() {
         return database.getFaultCount();
+    }
+
+    @Override
+    public boolean isWritable() {
+        return database.isWritable();
+    }
+
+    public DiskHealth getHealth() {
+        return database.getHealth();
     }
 
     /** Waits for the running commit. Queued and later operations fail. */
@@ -177,6 +191,28 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
         return slot;
     }
 
+    private boolean isQuarantined(ChunkIndex index, ChunkKey key) throws SQLException {
+        return database.getQuarantinedSlotCount() > 0
+                && index.getQuarantine().findSlot(key).isPresent();
+    }
+
+    private void readSlot(long slot, ChunkKey key, Consumer<@Nullable StampedChunk> callback, Runnable onFailure)
+            throws IOException {
+        try {
+            StampedChunk stored = slots.readVerified(slot, key);
+            if (stored == null) {
+                verifyInWriter(key, callback, onFailure);
+            } else {
+                deliver(() -> callback.accept(stored));
+            }
+        } catch (UnreadableSlotException e) {
+            verifyInWriter(key, callback, () -> {
+                database.reportQuarantineFailure(e);
+                onFailure.run();
+            });
+        }
+    }
+
     /** A concurrent write can have moved or repaired the chunk, so only the writer may conclude that it is damaged. */
     private void verifyInWriter(ChunkKey key, Consumer<@Nullable StampedChunk> callback, Runnable onFailure) {
         committer.submit(
@@ -191,7 +227,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
         scans.submit(
                 index -> {
                     summaryCache.clearAfterFault(database.getFaultCount());
-                    if (!database.isComplete()) {
+                    if (!database.isComplete() || !database.isReadable()) {
                         deliverFault(onFailure);
                     } else if (scan.visitPage(index)) {
                         deliver(onSuccess);

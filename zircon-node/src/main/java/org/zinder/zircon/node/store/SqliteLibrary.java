@@ -16,12 +16,15 @@ final class SqliteLibrary {
     private static final Logger LOG = LoggerFactory.getLogger(SqliteLibrary.class);
     private static final String DIRECTORY_PROPERTY = "org.sqlite.tmpdir";
 
+    /** Set by {@code bin/zircon}. The driver then extracts nothing, so a full temporary directory does not matter. */
+    private static final String UNPACKED_LIBRARY_PROPERTY = "org.sqlite.lib.path";
+
     private static boolean loaded;
 
     private SqliteLibrary() {}
 
     static synchronized void load() throws IOException {
-        if (loaded) {
+        if (loaded || System.getProperty(UNPACKED_LIBRARY_PROPERTY) != null) {
             return;
         }
         Path directory = Files.createTempDirectory("zircon-sqlite");

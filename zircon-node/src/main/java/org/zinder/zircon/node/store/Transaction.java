@@ -15,6 +15,7 @@ import org.zinder.zircon.core.model.StampedChunk;
  */
 final class Transaction {
     private final ChunkIndex index;
+    private final Quarantine quarantine;
     private final SlotFile slots;
 
     /** These join the free list at the commit. Until then a rollback or a crash would put them back in use. */
@@ -22,28 +23,29 @@ final class Transaction {
 
     private long slotCount;
     private long freeSlotCount;
-    private int lostChunkCount;
+    private long quarantinedSlotCount;
+    private int faultCount;
     private boolean needsSync;
 
-    Transaction(ChunkIndex index, SlotFile slots, Occupancy occupancy) throws IOException, SQLException {
+    Transaction(ChunkIndex index, SlotFile slots, Occupancy occupancy) {
         this.index = index;
+        this.quarantine = index.getQuarantine();
         this.slots = slots;
         this.slotCount = occupancy.slotCount();
         this.freeSlotCount = occupancy.freeSlotCount();
-        index.beginTransaction();
+        this.quarantinedSlotCount = occupancy.quarantinedSlotCount();
     }
 
     /** Returns false if the chunk is new and no slot below {@code slotLimit} is available. */
     boolean putChunk(StampedChunk stampedChunk, long slotLimit) throws IOException, SQLException {
         OptionalLong existingSlot = index.findSlot(stampedChunk.getKey());
         if (existingSlot.isPresent()) {
-            StampedChunk stored = slots.readVerified(existingSlot.getAsLong(), stampedChunk.getKey());
+            StampedChunk stored = verifySlot(existingSlot.getAsLong(), stampedChunk.getKey());
             if (stored != null) {
                 // The page cache may hold bytes whose fsync failed. Writing them again makes this fsync cover them.
                 writeRecord(existingSlot.getAsLong(), stored);
                 return true;
             }
-            dropDamagedChunk(stampedChunk.getKey());
         }
         long slot = index.findLowestFreeSlot().orElse(slotCount);
         if (slot >= slotLimit) {
@@ -58,6 +60,9 @@ final class Transaction {
         } else {
             slotCount++;
         }
+        if (quarantinedSlotCount > 0) {
+            quarantine.markReplaced(stampedChunk.getKey());
+        }
         writeRecord(slot, stampedChunk);
         return true;
     }
@@ -70,51 +75,55 @@ final class Transaction {
         }
     }
 
-    /** Reads a chunk with no write in progress, and drops it if it is damaged. */
+    /** Reads a chunk with no write in progress. Drops it if it is damaged, and quarantines it while it is unreadable. */
     @Nullable
     StampedChunk verifyChunk(ChunkKey key) throws IOException, SQLException {
+        OptionalLong quarantinedSlot = quarantine.findSlot(key);
+        if (quarantinedSlot.isPresent() && !retryQuarantinedSlot(quarantinedSlot.getAsLong())) {
+            faultCount++;
+        }
         OptionalLong slot = index.findSlot(key);
-        if (slot.isEmpty()) {
-            return null;
+        return slot.isPresent() ? verifySlot(slot.getAsLong(), key) : null;
+    }
+
+    /** Returns whether {@code slot} is readable again. It then holds a chunk or is free. */
+    boolean retryQuarantinedSlot(long slot) throws IOException, SQLException {
+        if (!tryIndexRecord(slot)) {
+            return false;
         }
-        StampedChunk stored = slots.readVerified(slot.getAsLong(), key);
-        if (stored == null) {
-            dropDamagedChunk(key);
-        }
-        return stored;
+        quarantine.deleteSlot(slot);
+        quarantinedSlotCount--;
+        // The keys have changed without a write, which cached summaries and repair must notice.
+        faultCount++;
+        return true;
     }
 
     /** Extends the index by the slots below {@code endSlot} that it does not describe yet. */
     void indexRecords(long endSlot) throws IOException, SQLException {
         for (; slotCount < endSlot; slotCount++) {
-            StampedChunk stored = slots.read(slotCount);
-            if (stored == null || index.findSlot(stored.getKey()).isPresent()) {
-                releasedSlots.add(slotCount);
-            } else {
-                index.insertChunk(stored.getKey(), slotCount);
-                // The process that wrote the record may have died before its fsync.
-                needsSync = true;
+            if (!tryIndexRecord(slotCount)) {
+                quarantineSlot(slotCount);
             }
         }
     }
 
-    /** Removes up to {@code maxCount} slots from the end, by moving their chunks into free slots. */
+    /**
+     * Removes up to {@code maxCount} slots from the end, by moving their chunks into free slots. Stops at a slot whose
+     * chunk is unreadable.
+     */
     void compactSlots(long maxCount) throws IOException, SQLException {
-        for (long count = 0; count < maxCount && freeSlotCount > 0; count++) {
-            long lastSlot = --slotCount;
-            if (index.deleteFreeSlot(lastSlot)) {
-                freeSlotCount--;
-                continue;
-            }
-            StampedChunk stored = slots.read(lastSlot);
-            boolean isIntact = stored != null && index.findSlot(stored.getKey()).orElse(-1) == lastSlot;
-            index.deleteChunkAt(lastSlot);
-            if (stored == null || !isIntact) {
-                lostChunkCount++;
-            } else if (!putChunk(stored, slotCount)) {
-                throw SqlConnection.createCorruptionError("the index has fewer free slots than it counted");
-            }
+        for (long count = 0; count < maxCount && freeSlotCount > 0 && vacateLastSlot(); count++) {
+            slotCount--;
         }
+    }
+
+    /** Writes to both files and changes no chunk, to learn whether a failed disk works again. */
+    void probeDisk() throws IOException, SQLException {
+        needsSync = true;
+        slots.clear(slotCount);
+        slots.sync();
+        slots.truncate(slotCount);
+        index.rewriteHeader();
     }
 
     Occupancy commit() throws IOException, SQLException {
@@ -125,16 +134,86 @@ final class Transaction {
             slots.sync();
         }
         index.commitTransaction();
-        return new Occupancy(slotCount, freeSlotCount + releasedSlots.size());
+        return new Occupancy(slotCount, freeSlotCount + releasedSlots.size(), quarantinedSlotCount);
     }
 
-    int getLostChunkCount() {
-        return lostChunkCount;
+    /** The number of failed reads, and of changes to the keys that no caller requested. */
+    int getFaultCount() {
+        return faultCount;
     }
 
-    private void dropDamagedChunk(ChunkKey key) throws SQLException {
-        deleteChunk(key);
-        lostChunkCount++;
+    boolean hasWrittenRecords() {
+        return needsSync;
+    }
+
+    private @Nullable StampedChunk verifySlot(long slot, ChunkKey key) throws IOException, SQLException {
+        try {
+            StampedChunk stored = slots.readVerified(slot, key);
+            if (stored == null) {
+                deleteChunk(key);
+                faultCount++;
+            }
+            return stored;
+        } catch (UnreadableSlotException _) {
+            quarantineSlot(slot);
+            return null;
+        }
+    }
+
+    /** Returns false, and changes nothing, if {@code slot} is unreadable. */
+    private boolean tryIndexRecord(long slot) throws IOException, SQLException {
+        StampedChunk stored;
+        try {
+            stored = slots.read(slot);
+        } catch (UnreadableSlotException _) {
+            return false;
+        }
+        if (stored == null || index.findSlot(stored.getKey()).isPresent()) {
+            releasedSlots.add(slot);
+        } else {
+            index.insertChunk(stored.getKey(), slot);
+            quarantine.markReplaced(stored.getKey());
+            // The process that wrote the record may have died before its fsync.
+            needsSync = true;
+        }
+        return true;
+    }
+
+    private boolean vacateLastSlot() throws IOException, SQLException {
+        long lastSlot = slotCount - 1;
+        if (index.deleteFreeSlot(lastSlot)) {
+            freeSlotCount--;
+            return true;
+        }
+        if (quarantine.deleteReplacedSlot(lastSlot)) {
+            quarantinedSlotCount--;
+            return true;
+        }
+        if (quarantine.findLowestSlot(lastSlot).isPresent()) {
+            return false;
+        }
+        StampedChunk stored;
+        try {
+            stored = slots.read(lastSlot);
+        } catch (UnreadableSlotException _) {
+            quarantineSlot(lastSlot);
+            return false;
+        }
+        boolean isIntact = stored != null && index.findSlot(stored.getKey()).orElse(-1) == lastSlot;
+        index.deleteChunkAt(lastSlot);
+        if (stored == null || !isIntact) {
+            faultCount++;
+        } else if (!putChunk(stored, lastSlot)) {
+            throw SqlConnection.createCorruptionError("the index has fewer free slots than it counted");
+        }
+        return true;
+    }
+
+    private void quarantineSlot(long slot) throws SQLException {
+        quarantine.insertSlot(slot);
+        index.deleteChunkAt(slot);
+        quarantinedSlotCount++;
+        faultCount++;
     }
 
     private void writeRecord(long slot, StampedChunk stampedChunk) throws IOException {

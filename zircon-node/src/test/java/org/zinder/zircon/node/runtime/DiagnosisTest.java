@@ -11,6 +11,7 @@ import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.storage.StorageStatus;
+import org.zinder.zircon.node.store.DiskHealth;
 
 class DiagnosisTest {
     @ParameterizedTest
@@ -24,6 +25,10 @@ class DiagnosisTest {
             VOLUNTEER, 60,  7,   8, DIRECT, healthy,   network_too_small
             VOLUNTEER, 60, 30, 100, DIRECT, unsynced,  catching_up
             VOLUNTEER, 60, 30, 100, DIRECT, full,      disk_full
+            VOLUNTEER, 60, 30, 100, DIRECT, failing,   disk_error
+            VOLUNTEER, 60, 30, 100, DIRECT, full-failing, disk_error
+            VOLUNTEER, 60, 30, 100, DIRECT, no-space,  file_system_full
+            VOLUNTEER, 60, 30, 100, DIRECT, bad-slot,  unreadable_chunks
             VOLUNTEER, 60, 30, 100, DIRECT, cut,       cut_off
             PUBLISHER, 60, 30, 100, DIRECT, conflict,  invite_conflict
             PUBLISHER, 60, 30, 100, DIRECT, no-tunnel, no_tunnels
@@ -46,12 +51,15 @@ class DiagnosisTest {
                 networkSize,
                 !condition.equals("cut"),
                 condition.equals("conflict"),
-                new StorageStatus(!condition.equals("unsynced"), condition.equals("full"), 0, 0, 0, 0),
+                new StorageStatus(!condition.equals("unsynced"), condition.startsWith("full"), 0, 0, 0, 0),
                 Map.of());
+
+        DiskHealth disk = new DiskHealth(
+                condition.endsWith("failing"), condition.equals("no-space"), condition.equals("bad-slot") ? 1 : 0);
 
         assertThat(String.join(
                         " ",
-                        Diagnosis.findProblems(status, Duration.ofSeconds(uptimeSeconds)).stream()
+                        Diagnosis.findProblems(status, disk, Duration.ofSeconds(uptimeSeconds)).stream()
                                 .map(StatusReport.Problem::code)
                                 .toList()))
                 .isEqualTo(expectedCodes);

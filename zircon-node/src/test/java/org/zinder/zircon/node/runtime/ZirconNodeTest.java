@@ -87,14 +87,14 @@ class ZirconNodeTest {
     @Test
     void metricsAreWellFormedAndUnique() throws IOException {
         try (ZirconNode node = startNode(Role.VOLUNTEER)) {
-            List<String> samples = PrometheusText.render(node.getStatus())
+            List<String> samples = StatusMetrics.render(node.getStatus())
                     .lines()
                     .filter(line -> !line.startsWith("#"))
                     .toList();
 
             assertThat(samples)
-                    .contains("zircon_ready 0", "zircon_task_failures_total 0")
-                    .allMatch(line -> line.matches("zircon_[a-z0-9_]+(\\{code=\"[a-z_]+\"})? \\d+"));
+                    .contains("zircon_ready 0.0", "zircon_task_failures_total 0.0")
+                    .allMatch(line -> line.matches("zircon_[a-z0-9_]+(\\{code=\"[a-z_]+\"})? \\d+\\.\\d+(E\\d+)?"));
             assertThat(samples.stream().map(line -> line.substring(0, line.indexOf(' '))))
                     .doesNotHaveDuplicates();
         }

@@ -1,15 +1,18 @@
 package org.zinder.zircon.node.store;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.LongPredicate;
 import org.zinder.zircon.core.model.StampedChunk;
 
-/** A real slot file whose writes, fsyncs and free space a test controls. */
+/** A real slot file whose reads, writes, fsyncs and free space a test controls. */
 final class FaultySlotFile extends SlotFile {
     interface Hook {
         void run() throws IOException;
     }
 
+    LongPredicate isSlotUnreadable = _ -> false;
     Hook afterWrite = () -> {};
     Hook beforeSync = () -> {};
     long usableBytes = 1L << 40;
@@ -18,6 +21,14 @@ final class FaultySlotFile extends SlotFile {
 
     FaultySlotFile(Path directory) throws IOException {
         super(directory);
+    }
+
+    @Override
+    int readBytes(ByteBuffer buffer, long position) throws IOException {
+        if (isSlotUnreadable.test(position / RECORD_SIZE_BYTES)) {
+            throw new IOException("Input/output error");
+        }
+        return super.readBytes(buffer, position);
     }
 
     @Override

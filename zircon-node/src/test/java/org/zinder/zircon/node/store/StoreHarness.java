@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.model.Arc;
@@ -32,8 +33,13 @@ final class StoreHarness implements AutoCloseable {
     }
 
     StoreHarness(Path directory, long quotaBytes) throws IOException {
+        this(directory, quotaBytes, _ -> false);
+    }
+
+    StoreHarness(Path directory, long quotaBytes, LongPredicate isSlotUnreadable) throws IOException {
         StoreLayout.prepareDirectory(directory);
         slots = new FaultySlotFile(directory);
+        slots.isSlotUnreadable = isSlotUnreadable;
         store = new SqliteChunkStore(directory, slots, quotaBytes, tasks::add, tasks::add);
     }
 
@@ -110,6 +116,13 @@ final class StoreHarness implements AutoCloseable {
 
     void deleteChunk(ChunkKey key) {
         this.<Boolean>awaitResult(callback -> store.delete(key, () -> callback.accept(true)));
+    }
+
+    /** Any change runs a step of the store's maintenance, also the deletion of an absent key. */
+    void runMaintenance(int stepCount) {
+        for (int step = 0; step < stepCount; step++) {
+            deleteChunk(new ChunkKey(0, 0, 0, 0));
+        }
     }
 
     List<ChunkKey> listKeys(Arc arc, int maxCount) {

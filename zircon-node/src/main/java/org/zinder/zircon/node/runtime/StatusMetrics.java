@@ -1,13 +1,27 @@
 package org.zinder.zircon.node.runtime;
 
-/** Renders a status report in the Prometheus text format. The only label takes the values of {@link Diagnosis}. */
-final class PrometheusText {
-    private final StringBuilder text = new StringBuilder();
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 
-    private PrometheusText() {}
+/** Renders a status report in the Prometheus text format. The only label takes the values of {@link Diagnosis}. */
+final class StatusMetrics {
+    private static final String PREFIX = "zircon_";
+
+    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+    private StatusMetrics() {}
 
     static String render(StatusReport report) {
-        PrometheusText output = new PrometheusText();
+        StatusMetrics output = new StatusMetrics();
         output.addNetwork(report);
         output.addStorage(report);
         output.addProblems(report);
@@ -21,7 +35,13 @@ final class PrometheusText {
                 report.bandwidth().receivedBytes());
         report.counters()
                 .forEach((name, value) -> output.addCounter(name, "Count of " + name.replace('_', ' ') + ".", value));
-        return output.text.toString();
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, output.snapshots.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString(StandardCharsets.UTF_8);
     }
 
     private void addNetwork(StatusReport report) {
@@ -58,13 +78,15 @@ final class PrometheusText {
     }
 
     private void addProblems(StatusReport report) {
-        addHeader("problem", "gauge", "1 while the status report lists this problem.");
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + "problem").help("1 while the status report lists this problem.");
         for (Diagnosis diagnosis : Diagnosis.values()) {
             String code = StatusReport.formatConstant(diagnosis);
             boolean isPresent = report.problems().stream()
                     .anyMatch(problem -> problem.code().equals(code));
-            addSample("problem{code=\"" + code + "\"}", isPresent ? 1 : 0);
+            gauge.dataPoint(new GaugeDataPointSnapshot(isPresent ? 1 : 0, Labels.of("code", code), null));
         }
+        snapshots.metricSnapshot(gauge.build());
     }
 
     private void addGauge(String name, String help, boolean value) {
@@ -72,20 +94,20 @@ final class PrometheusText {
     }
 
     private void addGauge(String name, String help, long value) {
-        addHeader(name, "gauge", help);
-        addSample(name, value);
+        snapshots.metricSnapshot(GaugeSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(
+                        GaugeDataPointSnapshot.builder().value((double) value).build())
+                .build());
     }
 
     private void addCounter(String name, String help, long value) {
-        addHeader(name + "_total", "counter", help);
-        addSample(name + "_total", value);
-    }
-
-    private void addHeader(String name, String type, String help) {
-        text.append("# HELP zircon_" + name + " " + help + "\n# TYPE zircon_" + name + " " + type + "\n");
-    }
-
-    private void addSample(String series, long value) {
-        text.append("zircon_" + series + " " + value + "\n");
+        snapshots.metricSnapshot(CounterSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(
+                        CounterDataPointSnapshot.builder().value((double) value).build())
+                .build());
     }
 }
