@@ -15,6 +15,7 @@ import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.Query;
@@ -214,6 +215,7 @@ public final class ProtocolNode {
 
         private void handleRequest(Peer peer, int requestId, Query query) {
             switch (query) {
+                case Query.Unknown _ -> peer.respond(requestId, FetchResult.RETRY_LATER, TrafficClass.CONTROL);
                 case Query.Route route -> router.handleRequest(peer, requestId, route);
                 case Query.OpenTunnel open -> tunnels.handleOpen(peer, requestId, open);
                 case Query.ListNeighbors _ -> peer.respond(requestId, ring.listContacts(), TrafficClass.CONTROL);

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.wire.Hello;
 
 /**
  * An authenticated, encrypted connection to one member. While it is open it delivers each accepted message exactly
@@ -19,6 +20,11 @@ public interface Link {
     Member getRemoteMember();
 
     InetSocketAddress getRemoteAddress();
+
+    /** The versions and features that both ends implement. */
+    default Hello getNegotiatedProtocol() {
+        return Hello.LOCAL;
+    }
 
     /** The smoothed round-trip time. This is a field read, cheap enough to call for each routing candidate. */
     long getRoundTripNanos();

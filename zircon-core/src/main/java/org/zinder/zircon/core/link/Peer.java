@@ -213,6 +213,7 @@ public final class Peer implements Neighbor, Link.Listener {
         suspected = false;
         lastReceivedAtNanos = scheduler.getNanoTime();
         switch (message) {
+            case Message.Unknown() -> {}
             case Message.Accepted(int requestId) -> {
                 if (pendingRequests != null && pendingRequests.get(requestId) instanceof PendingRequest request) {
                     request.markAccepted();

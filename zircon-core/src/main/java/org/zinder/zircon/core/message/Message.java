@@ -4,13 +4,19 @@ import org.zinder.zircon.core.model.Opaque;
 
 /** The unit that a link carries. */
 public sealed interface Message
-        permits Message.Request,
+        permits Message.Unknown,
+                Message.Request,
                 Message.Accepted,
                 Message.Response,
                 Message.TunnelFrame,
                 Message.TunnelClose,
                 PeerStatus,
                 StorageNotice {
+
+    Unknown UNKNOWN = new Unknown();
+
+    /** Stands for a message of a later version, which the receiver ignores. */
+    record Unknown() implements Message {}
 
     /** Asks for one {@link Response}. The sender chooses {@code requestId}, unique among its requests on this link. */
     record Request(int requestId, Query query) implements Message {}

@@ -4,7 +4,7 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Opaque;
 
 /** The body of a request. */
-public sealed interface Query permits Query.Route, Query.ListNeighbors, Query.OpenTunnel, StorageQuery {
+public sealed interface Query permits Query.Unknown, Query.Route, Query.ListNeighbors, Query.OpenTunnel, StorageQuery {
 
     /** Whether a reader may send this query and it takes the highest priority, so that each peer's rate is limited. */
     default boolean isMaintenance() {
@@ -12,6 +12,12 @@ public sealed interface Query permits Query.Route, Query.ListNeighbors, Query.Op
                 || this instanceof OpenTunnel
                 || (this instanceof Route route && !(route.operation() instanceof Operation.OnChunk));
     }
+
+    /**
+     * Stands for a query or a routed operation of a later version. The receiver answers retry-later without accepting
+     * the request, so that the previous hop tries another peer.
+     */
+    record Unknown() implements Query {}
 
     /** Carries {@code operation} greedily toward its location, through nodes of {@code allowedColors} only. */
     record Route(Operation operation, ColorSet allowedColors, int hopLimit) implements Query {}

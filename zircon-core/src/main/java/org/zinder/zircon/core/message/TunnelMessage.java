@@ -13,6 +13,9 @@ public sealed interface TunnelMessage {
 
     int requestId();
 
+    /** Stands for a message of a later version. An exit answers it with retry-later, and a reader ignores it. */
+    record Unknown(int requestId) implements TunnelMessage {}
+
     /** From the reader: route {@code operation} through {@code allowedColors}. */
     record Submit(int requestId, Operation.OnChunk operation, ColorSet allowedColors) implements TunnelMessage {}
 

@@ -69,7 +69,7 @@ public final class Channel {
         TunnelMessage message = cipher.open(frame);
         if (message == null) {
             handleBreak();
-        } else if (listener != null) {
+        } else if (listener != null && !(message instanceof TunnelMessage.Unknown)) {
             listener.onMessage(message);
         }
     }

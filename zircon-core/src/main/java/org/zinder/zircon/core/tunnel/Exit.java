@@ -39,6 +39,8 @@ final class Exit implements Segment.Receiver {
         switch (cipher.open(frame)) {
             case TunnelMessage.Probe(int requestId) -> send(new TunnelMessage.Receipt(requestId));
             case TunnelMessage.Submit submit -> handleSubmit(submit);
+            case TunnelMessage.Unknown(int requestId) ->
+                send(new TunnelMessage.Result(requestId, FetchResult.RETRY_LATER));
             case null, default -> close();
         }
     }

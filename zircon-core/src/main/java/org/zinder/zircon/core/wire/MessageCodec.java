@@ -2,6 +2,7 @@ package org.zinder.zircon.core.wire;
 
 import java.nio.ByteBuffer;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
@@ -38,16 +39,17 @@ public final class MessageCodec {
         return writeMessage(new WireWriter(null), message).getSizeBytes();
     }
 
-    /** Decodes all remaining bytes of {@code buffer} as one message, which keeps no reference to the buffer. */
+    /**
+     * Decodes one message, which keeps no reference to {@code buffer}. Bytes after the known fields are fields of a
+     * later version, and are ignored.
+     */
     public static Message decode(ByteBuffer buffer) {
-        WireReader reader = new WireReader(buffer);
-        Message message = readMessage(reader);
-        reader.requireEnd();
-        return message;
+        return new WireReader(buffer).readOrElse(MessageCodec::readMessage, Message.UNKNOWN);
     }
 
     private static WireWriter writeMessage(WireWriter writer, Message message) {
         return switch (message) {
+            case Message.Unknown() -> writer.writeByte(UnknownVariantException.RESERVED_TAG);
             case Message.Request(int requestId, Query query) ->
                 QueryCodec.writeQuery(writer.writeByte(REQUEST).writeInt(requestId), query);
             case Message.Accepted(int requestId) -> writer.writeByte(ACCEPTED).writeInt(requestId);
@@ -76,9 +78,12 @@ public final class MessageCodec {
     private static Message readMessage(WireReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
-            case REQUEST -> new Message.Request(reader.readInt(), QueryCodec.readQuery(reader));
+            case REQUEST ->
+                new Message.Request(reader.readInt(), reader.readOrElse(QueryCodec::readQuery, new Query.Unknown()));
             case ACCEPTED -> new Message.Accepted(reader.readInt());
-            case RESPONSE -> new Message.Response(reader.readInt(), AnswerCodec.readAnswer(reader));
+            case RESPONSE ->
+                new Message.Response(
+                        reader.readInt(), reader.readOrElse(AnswerCodec::readAnswer, FetchResult.RETRY_LATER));
             case TUNNEL_FRAME -> new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaque());
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
             case PEER_STATUS ->

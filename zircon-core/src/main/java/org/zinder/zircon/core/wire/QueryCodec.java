@@ -26,10 +26,10 @@ final class QueryCodec {
 
     static WireWriter writeQuery(WireWriter writer, Query query) {
         return switch (query) {
+            case Query.Unknown() -> writer.writeByte(UnknownVariantException.RESERVED_TAG);
             case Query.Route(Operation operation, ColorSet allowedColors, int hopLimit) ->
-                writeOperation(writer.writeByte(ROUTE), operation)
-                        .writeByte(allowedColors.bits())
-                        .writeByte(hopLimit);
+                writeOperation(
+                        writer.writeByte(ROUTE).writeByte(allowedColors.bits()).writeByte(hopLimit), operation);
             case Query.ListNeighbors() -> writer.writeByte(LIST_NEIGHBORS);
             case Query.OpenTunnel(Query.TunnelPosition position, Opaque offer) ->
                 writer.writeByte(OPEN_TUNNEL).writeEnum(position).writeOpaque(offer);
@@ -40,7 +40,11 @@ final class QueryCodec {
     static Query readQuery(WireReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
-            case ROUTE -> new Query.Route(readOperation(reader), reader.readColorSet(), reader.readByte());
+            case ROUTE -> {
+                ColorSet allowedColors = reader.readColorSet();
+                int hopLimit = reader.readByte();
+                yield new Query.Route(readOperation(reader), allowedColors, hopLimit);
+            }
             case LIST_NEIGHBORS -> new Query.ListNeighbors();
             case OPEN_TUNNEL ->
                 new Query.OpenTunnel(reader.readEnum(Query.TunnelPosition.values()), reader.readOpaque());

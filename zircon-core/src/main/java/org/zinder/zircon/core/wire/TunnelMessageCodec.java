@@ -1,8 +1,10 @@
 package org.zinder.zircon.core.wire;
 
 import java.nio.ByteBuffer;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.ColorSet;
 
 /** The plaintext of tunnel frames, padded with zeros to one of two sizes. */
 public final class TunnelMessageCodec {
@@ -17,9 +19,12 @@ public final class TunnelMessageCodec {
         ByteBuffer buffer = ByteBuffer.allocate(message.getPaddedSizeBytes());
         WireWriter writer = new WireWriter(buffer).writeInt(message.requestId());
         switch (message) {
+            case TunnelMessage.Unknown _ -> writer.writeByte(UnknownVariantException.RESERVED_TAG);
             case TunnelMessage.Submit submit ->
-                QueryCodec.writeOperation(writer.writeByte(SUBMIT), submit.operation())
-                        .writeByte(submit.allowedColors().bits());
+                QueryCodec.writeOperation(
+                        writer.writeByte(SUBMIT)
+                                .writeByte(submit.allowedColors().bits()),
+                        submit.operation());
             case TunnelMessage.Probe _ -> writer.writeByte(PROBE);
             case TunnelMessage.Receipt _ -> writer.writeByte(RECEIPT);
             case TunnelMessage.Result result -> AnswerCodec.writeAnswer(writer.writeByte(RESULT), result.answer());
@@ -27,30 +32,28 @@ public final class TunnelMessageCodec {
         return buffer.array();
     }
 
-    /** Decodes all remaining bytes of {@code buffer} as one padded message. */
+    /** Decodes one message. The padding may hold fields of a later version, and is ignored. */
     public static TunnelMessage decode(ByteBuffer buffer) {
-        int sizeBytes = buffer.remaining();
-        TunnelMessage message = readMessage(new WireReader(buffer));
-        if (sizeBytes != message.getPaddedSizeBytes()) {
-            throw new MalformedMessageException(
-                    "tunnel message has " + sizeBytes + " bytes, expected " + message.getPaddedSizeBytes());
-        }
-        return message;
+        WireReader reader = new WireReader(buffer);
+        int requestId = reader.readInt();
+        return reader.readOrElse(body -> readMessage(body, requestId), new TunnelMessage.Unknown(requestId));
     }
 
-    private static TunnelMessage readMessage(WireReader reader) {
-        int requestId = reader.readInt();
+    private static TunnelMessage readMessage(WireReader reader, int requestId) {
         int tag = reader.readByte();
         return switch (tag) {
             case SUBMIT -> {
+                ColorSet allowedColors = reader.readColorSet();
                 if (!(QueryCodec.readOperation(reader) instanceof Operation.OnChunk operation)) {
-                    throw new MalformedMessageException("a tunnel carries only operations on chunks");
+                    yield new TunnelMessage.Unknown(requestId);
                 }
-                yield new TunnelMessage.Submit(requestId, operation, reader.readColorSet());
+                yield new TunnelMessage.Submit(requestId, operation, allowedColors);
             }
             case PROBE -> new TunnelMessage.Probe(requestId);
             case RECEIPT -> new TunnelMessage.Receipt(requestId);
-            case RESULT -> new TunnelMessage.Result(requestId, AnswerCodec.readAnswer(reader));
+            case RESULT ->
+                new TunnelMessage.Result(
+                        requestId, reader.readOrElse(AnswerCodec::readAnswer, FetchResult.RETRY_LATER));
             default -> throw WireReader.createTagError("tunnel message", tag);
         };
     }

@@ -25,7 +25,16 @@ final class WireReader {
     }
 
     static MalformedMessageException createTagError(String typeName, int tag) {
-        return new MalformedMessageException("unknown " + typeName + " tag " + tag);
+        return new UnknownVariantException(typeName, tag);
+    }
+
+    /** Reads the last field of a message, or returns {@code fallback} if it contains an unknown tag or enum value. */
+    <T> T readOrElse(Function<WireReader, T> fieldReader, T fallback) {
+        try {
+            return fieldReader.apply(this);
+        } catch (UnknownVariantException e) {
+            return fallback;
+        }
     }
 
     int readByte() {
@@ -57,7 +66,11 @@ final class WireReader {
     }
 
     <E> E readEnum(E[] values) {
-        return values[readIndex(values.length)];
+        int index = readByte();
+        if (index >= values.length) {
+            throw createTagError("enum", index);
+        }
+        return values[index];
     }
 
     ColorSet readColorSet() {
@@ -116,12 +129,6 @@ final class WireReader {
             elements.add(elementReader.apply(this));
         }
         return List.copyOf(elements);
-    }
-
-    void requireEnd() {
-        if (buffer.hasRemaining()) {
-            throw new MalformedMessageException(buffer.remaining() + " bytes follow the message");
-        }
     }
 
     private int readIndex(int bound) {

@@ -74,21 +74,21 @@ class MessageCodecTest {
 
     @ParameterizedTest
     @MethodSource("listMessages")
-    void messageSurvivesRoundTripAndRejectsOtherLengths(Message message) {
+    void messageSurvivesRoundTripIgnoresAppendedFieldsAndRejectsTruncation(Message message) {
         byte[] bytes = MessageCodec.encode(message);
         assertThat(MessageCodec.decode(ByteBuffer.wrap(bytes))).isEqualTo(message);
-        for (int length : new int[] {bytes.length - 1, bytes.length + 1}) {
-            assertThatThrownBy(() -> MessageCodec.decode(ByteBuffer.wrap(Arrays.copyOf(bytes, length))))
-                    .isInstanceOf(MalformedMessageException.class);
-        }
+        assertThat(MessageCodec.decode(ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + 9))))
+                .isEqualTo(message);
+        assertThatThrownBy(() -> MessageCodec.decode(ByteBuffer.wrap(bytes, 0, bytes.length - 1)))
+                .isInstanceOf(MalformedMessageException.class);
     }
 
     @Test
     void fetchRequestHasTheDocumentedBytes() {
         Query route = new Query.Route(new Operation.Fetch(new ChunkKey(1, 2, 3, 4)), new ColorSet(14), 40);
         assertThat(HexFormat.of().formatHex(MessageCodec.encode(new Message.Request(5, route))))
-                .isEqualTo("0100000005" + "0101" + "0000000000000001000000000000000200000000000000030000000000000004"
-                        + "0e28");
+                .isEqualTo("0100000005" + "010e28" + "01"
+                        + "0000000000000001000000000000000200000000000000030000000000000004");
     }
 
     @Test
@@ -106,7 +106,7 @@ class MessageCodecTest {
     }
 
     @Property(seed = "1", tries = 5000)
-    void mutatedMessageIsRejectedOrEncodesToTheSameBytes(
+    void mutatedMessageIsRejectedOrUnknownOrEncodesToAPrefixOfItsBytes(
             @ForAll @IntRange(max = 18) int messageIndex, @ForAll @IntRange(max = 60) int offset, @ForAll byte value) {
         byte[] bytes = MessageCodec.encode(listMessages().get(messageIndex));
         bytes[offset % bytes.length] = value;
@@ -116,7 +116,12 @@ class MessageCodecTest {
         } catch (MalformedMessageException expected) {
             return;
         }
-        assertThat(MessageCodec.encode(decoded)).isEqualTo(bytes);
+        byte[] encoded = MessageCodec.encode(decoded);
+        boolean mayBePlaceholder = decoded instanceof Message.Unknown
+                || decoded instanceof Message.Request(int _, Query.Unknown _)
+                || decoded instanceof Message.Response(int _, FetchResult.RetryLater _);
+        int knownLength = encoded.length - (mayBePlaceholder ? 1 : 0);
+        assertThat(Arrays.copyOf(bytes, knownLength)).isEqualTo(Arrays.copyOf(encoded, knownLength));
     }
 
     @Test

@@ -59,8 +59,7 @@ final class FrameCipher implements TunnelCipher {
 
     @Override
     public @Nullable TunnelMessage open(Opaque frame) {
-        int plaintextBytes = frame.getSizeBytes() - OVERHEAD_BYTES;
-        if (plaintextBytes != TunnelMessage.SMALL_SIZE_BYTES && plaintextBytes != TunnelMessage.LARGE_SIZE_BYTES) {
+        if (frame.getSizeBytes() < OVERHEAD_BYTES + TunnelMessage.SMALL_SIZE_BYTES) {
             return null;
         }
         byte[] bytes = frame.getBytes();

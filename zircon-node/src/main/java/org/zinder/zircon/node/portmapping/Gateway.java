@@ -89,7 +89,7 @@ final class Gateway implements AutoCloseable {
                         "NewEnabled",
                         "1",
                         "NewPortMappingDescription",
-                        "zircon",
+                        "UDP",
                         "NewLeaseDuration",
                         String.valueOf(lease.toSeconds())));
         if (failure != null && failure.getErrorCode() == ONLY_PERMANENT_LEASES_ERROR && !lease.isZero()) {

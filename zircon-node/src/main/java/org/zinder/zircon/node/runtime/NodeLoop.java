@@ -1,29 +1,24 @@
 package org.zinder.zircon.node.runtime;
 
 import io.netty.channel.EventLoop;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.node.transport.FailureLog;
 
 /**
  * One node's view of an event loop that other nodes may share. A task that throws is counted and logged, and the node
  * continues. After {@link #stop}, the node's timers and callbacks are dropped.
  */
 final class NodeLoop implements Scheduler, Executor {
-    private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
-    private static final int MAX_LOGGED_FAILURES = 100;
-
     private final EventLoop eventLoop;
     private final long originNanos = System.nanoTime();
-    private long failedTaskCount;
+    private final FailureLog failures = new FailureLog();
     private volatile boolean stopped;
 
     NodeLoop(EventLoop eventLoop) {
@@ -73,7 +68,7 @@ final class NodeLoop implements Scheduler, Executor {
 
     /** Must be called on the event loop. */
     long getFailedTaskCount() {
-        return failedTaskCount;
+        return failures.getFailureCount();
     }
 
     void stop() {
@@ -87,13 +82,7 @@ final class NodeLoop implements Scheduler, Executor {
         try {
             task.run();
         } catch (RuntimeException | AssertionError | StackOverflowError failure) {
-            if (++failedTaskCount <= MAX_LOGGED_FAILURES) {
-                // The exception's message may contain a key or a peer, so only its class and frames are logged.
-                LOG.error(
-                        "Task failed with {} at {}",
-                        failure.getClass().getName(),
-                        Arrays.toString(failure.getStackTrace()));
-            }
+            failures.recordFailure("Task", failure);
         }
     }
 }

@@ -133,7 +133,7 @@ public final class ZirconNode implements AutoCloseable {
                     diskHealth.get(),
                     Duration.ofNanos(loop.getNanoTime() - startNanos),
                     bandwidth,
-                    loop.getFailedTaskCount());
+                    loop.getFailedTaskCount() + transport.getFailureCount());
         });
     }
 

@@ -38,6 +38,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         link.chargeMessage();
         switch (DatagramFrame.decode(frame)) {
+            case null -> {}
             case DatagramFrame.Keepalive() -> {}
             case DatagramFrame.Probe probe -> {
                 WakeupCoalescer.getCurrent().suspend();

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 
 /** The contents of a QUIC DATAGRAM frame (RFC 9221), which is encrypted and acknowledged but not retransmitted. */
@@ -10,16 +11,18 @@ sealed interface DatagramFrame {
     int PROBE_TYPE = 1;
     int PROBE_RESULT_TYPE = 2;
 
-    /** Throws {@link MalformedMessageException}. */
-    static DatagramFrame decode(ByteBuf frame) {
+    /** Returns null for a type of a later version, and ignores appended fields. Throws {@link MalformedMessageException}. */
+    static @Nullable DatagramFrame decode(ByteBuf frame) {
         int length = frame.readableBytes();
         int type = length > 0 ? frame.readUnsignedByte() : -1;
-        if (type == KEEPALIVE_TYPE && length == 1) {
+        if (type == KEEPALIVE_TYPE) {
             return new Keepalive();
-        } else if (type == PROBE_TYPE && length == Probe.FRAME_BYTES) {
+        } else if (type == PROBE_TYPE && length >= Probe.FRAME_BYTES) {
             return new Probe(frame.readUnsignedByte(), frame.readUnsignedByte());
-        } else if (type == PROBE_RESULT_TYPE && length == 1 + Integer.BYTES) {
+        } else if (type == PROBE_RESULT_TYPE && length >= 1 + Integer.BYTES) {
             return new ProbeResult(frame.readInt());
+        } else if (type > PROBE_RESULT_TYPE) {
+            return null;
         }
         throw new MalformedMessageException("invalid datagram frame of type " + type + " and length " + length);
     }

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.host.Link;
 
 /**
@@ -18,8 +16,6 @@ import org.zinder.zircon.core.host.Link;
  * to no link and fails {@link Admission} is dropped without a reply.
  */
 final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(DatagramRouter.class);
 
     /**
      * A handshake costs milliseconds. The busier the event loop, the rarer its batches of reads, so this sheds dials
@@ -81,7 +77,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (!(cause instanceof IOException)) {
-            LOGGER.warn("A datagram could not be processed", cause);
+            linkContext.failures().recordFailure("Datagram handler", cause);
         }
     }
 

@@ -3,20 +3,19 @@ package org.zinder.zircon.node.transport;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.core.wire.MessageCodec;
 
 /**
- * The format of a stream: a hello, which is one byte with the protocol version, and then frames. A frame is a 3-byte
- * big-endian length and an encoded message.
+ * The format of a stream: frames, each a 3-byte big-endian length and a body. The first body is a {@link Hello}, and
+ * every other one is a message.
  */
 final class FrameDecoder {
-    static final int PROTOCOL_VERSION = 1;
     static final int LENGTH_BYTES = 3;
-    static final int MAX_HEADER_BYTES = 1 + LENGTH_BYTES;
+    static final int MAX_HEADER_BYTES = Hello.SIZE_BYTES + 2 * LENGTH_BYTES;
 
     private final Listener listener;
-    private boolean hasReadHello;
     private int lengthByteCount;
     private int length;
     private @Nullable ByteBuffer body;
@@ -26,7 +25,8 @@ final class FrameDecoder {
     }
 
     static ByteBuf writeHello(ByteBuf output) {
-        return output.writeByte(PROTOCOL_VERSION);
+        writeFrame(Hello.LOCAL.encode(), output);
+        return output;
     }
 
     static void writeFrame(byte[] encodedMessage, ByteBuf output) {
@@ -36,23 +36,12 @@ final class FrameDecoder {
     /** Consumes all of {@code input}, which may end anywhere. Throws {@link MalformedMessageException}. */
     void decode(ByteBuf input) {
         while (input.isReadable()) {
-            if (!hasReadHello) {
-                readHello(input.readUnsignedByte());
-            } else if (body == null) {
+            if (body == null) {
                 readLengthByte(input.readUnsignedByte());
             } else {
                 readBody(input, body);
             }
         }
-    }
-
-    private void readHello(int version) {
-        if (version != PROTOCOL_VERSION) {
-            throw new MalformedMessageException(
-                    "the peer uses protocol version " + version + ", but this node uses " + PROTOCOL_VERSION);
-        }
-        hasReadHello = true;
-        listener.onHello();
     }
 
     private void readLengthByte(int value) {
@@ -81,8 +70,6 @@ final class FrameDecoder {
     }
 
     interface Listener {
-        void onHello();
-
         /** A buffer of {@code lengthBytes} is about to be allocated, and is held until {@link #onFrame}. */
         void onFrameStart(int lengthBytes);
 

@@ -9,4 +9,5 @@ record LinkContext(
         UplinkScheduler scheduler,
         MemberTrustManager trustManager,
         UplinkEstimator estimator,
-        LivenessMonitor monitor) {}
+        LivenessMonitor monitor,
+        FailureLog failures) {}

@@ -21,7 +21,8 @@ final class QuicCodecs {
     /** With a parity header and IPv6 headers, this fills an MTU of 1,500 bytes. */
     static final int MAX_PAYLOAD_BYTES = 1452 - ParityGroup.HEADER_BYTES;
 
-    private static final String APPLICATION_PROTOCOL = "zircon";
+    /** Any observer can decrypt an Initial packet, so this is the most common value, that of HTTP/3. */
+    private static final String APPLICATION_PROTOCOL = "h3";
 
     /** One round trip of a typical uplink, so that an idle tunnel hop needs no slow start. BBR keeps it as a minimum. */
     private static final int INITIAL_WINDOW_PACKETS = 200;

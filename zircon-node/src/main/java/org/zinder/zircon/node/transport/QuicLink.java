@@ -21,6 +21,7 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.TrafficSource;
 import org.zinder.zircon.core.support.TokenBucket;
+import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.core.wire.MessageCodec;
 
 /** One QUIC connection, from the start of its handshake. It becomes a {@link Link} when the peer's hello arrives. */
@@ -53,6 +54,7 @@ final class QuicLink implements Link {
     private final ParityGroup receivedGroup = new ParityGroup();
     private final Map<Priority, SendQueue> sendQueues = new EnumMap<>(Priority.class);
     private InetSocketAddress remoteAddress;
+    private Hello negotiatedProtocol = Hello.LOCAL;
     private State state = State.HANDSHAKING;
     private @Nullable QuicChannel channel;
     private @Nullable StreamPool streams;
@@ -98,6 +100,11 @@ final class QuicLink implements Link {
     @Override
     public InetSocketAddress getRemoteAddress() {
         return remoteAddress;
+    }
+
+    @Override
+    public Hello getNegotiatedProtocol() {
+        return negotiatedProtocol;
     }
 
     @Override
@@ -185,8 +192,12 @@ final class QuicLink implements Link {
     }
 
     /** A dialer's handshake completes before the acceptor has checked its certificate. Only the hello confirms that. */
-    void onHello() {
-        if (state == State.HANDSHAKING && streams != null) {
+    void onHello(Hello remote) {
+        Hello negotiated = Hello.LOCAL.negotiate(remote);
+        if (negotiated == null) {
+            fail("the peer's " + remote + " has no version in common with " + Hello.LOCAL);
+        } else if (state == State.HANDSHAKING && streams != null) {
+            negotiatedProtocol = negotiated;
             state = State.OPEN;
             handshakeTimeout.cancel(false);
             isRoundTripStale = true;
@@ -202,8 +213,8 @@ final class QuicLink implements Link {
         }
         try {
             listener.onMessage(message);
-        } catch (RuntimeException e) {
-            LOGGER.error("A message handler failed", e);
+        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+            context.failures().recordFailure("Message handler", failure);
         }
     }
 

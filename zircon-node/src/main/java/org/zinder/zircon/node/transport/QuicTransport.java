@@ -13,6 +13,7 @@ import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicConnectionAddress;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -74,7 +75,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 new UplinkScheduler(eventLoop, pacer, redundancy, codecs),
                 trustManager,
                 new UplinkEstimator(pacer, limit),
-                new LivenessMonitor(links, System.nanoTime(), System.currentTimeMillis()));
+                new LivenessMonitor(links, System.nanoTime(), System.currentTimeMillis()),
+                new FailureLog());
         this.router = new DatagramRouter(linkContext, codecs, admission, meter);
         pipeline.addLast(redundancy, router);
         codecs.install(
@@ -113,6 +115,11 @@ public final class QuicTransport implements Transport, AutoCloseable {
     /** At most one second old. */
     public TransportStatistics getStatistics() {
         return meter.getStatistics();
+    }
+
+    /** The exceptions that message handlers and the processing of datagrams threw. Call this on the event loop. */
+    public long getFailureCount() {
+        return linkContext.failures().getFailureCount();
     }
 
     /** Closes the links that may hold the most received data which QUIC has not delivered, up to {@code targetBytes}. */

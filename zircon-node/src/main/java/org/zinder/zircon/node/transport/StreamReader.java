@@ -8,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.quic.QuicStreamChannel;
 import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
+import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.core.wire.MessageCodec;
 
@@ -28,6 +29,7 @@ final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements
 
     private final QuicLink link;
     private final FrameDecoder decoder = new FrameDecoder(this);
+    private boolean hasReadHello;
 
     private StreamReader(QuicLink link) {
         super(ByteBuf.class);
@@ -55,11 +57,6 @@ final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements
     }
 
     @Override
-    public void onHello() {
-        link.onHello();
-    }
-
-    @Override
     public void onFrameStart(int lengthBytes) {
         link.addPartialBytes(lengthBytes);
     }
@@ -67,6 +64,11 @@ final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements
     @Override
     public void onFrame(ByteBuffer frame) {
         link.addPartialBytes(-frame.capacity());
-        link.onMessage(MessageCodec.decode(frame));
+        if (hasReadHello) {
+            link.onMessage(MessageCodec.decode(frame));
+        } else {
+            hasReadHello = true;
+            link.onHello(Hello.decode(frame));
+        }
     }
 }

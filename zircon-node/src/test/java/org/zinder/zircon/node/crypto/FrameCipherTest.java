@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -63,9 +64,14 @@ class FrameCipherTest {
     @Test
     void malformedFramesAreRefused() {
         assertThat(receiver.open(Opaque.of(new byte[3]))).isNull();
-        byte[] unknownMessage =
-                ByteBuffer.allocate(TunnelMessage.SMALL_SIZE_BYTES).putLong(-1).array();
-        assertThat(receiver.open(sender.sealBytes(unknownMessage))).isNull();
+        byte[] truncatedChunk = Arrays.copyOf(new byte[] {0, 0, 0, 1, 4, 1}, TunnelMessage.SMALL_SIZE_BYTES);
+        assertThat(receiver.open(sender.sealBytes(truncatedChunk))).isNull();
+    }
+
+    @Test
+    void frameWithAnUnknownTagAndSizeOpensAsThePlaceholder() {
+        byte[] unknownMessage = ByteBuffer.allocate(777).putLong(-1).array();
+        assertThat(receiver.open(sender.sealBytes(unknownMessage))).isEqualTo(new TunnelMessage.Unknown(-1));
     }
 
     @Test

@@ -37,7 +37,7 @@ class TunnelMessageFuzzTest implements FuzzTarget {
             return false;
         }
         byte[] encoded = TunnelMessageCodec.encode(message);
-        assertThat(encoded).hasSameSizeAs(input);
+        assertThat(encoded).hasSize(message.getPaddedSizeBytes());
         assertThat(TunnelMessageCodec.decode(ByteBuffer.wrap(encoded))).isEqualTo(message);
         return true;
     }

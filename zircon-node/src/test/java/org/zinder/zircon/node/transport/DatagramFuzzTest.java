@@ -68,8 +68,11 @@ class DatagramFuzzTest implements FuzzTarget {
     private static boolean checkFrame(byte[] input) {
         try {
             DatagramFrame frame = DatagramFrame.decode(Unpooled.wrappedBuffer(input));
+            if (frame == null) {
+                return false;
+            }
             byte[] encoded = takeBytes(frame.encode(ALLOCATOR));
-            assertThat(encoded).hasSameSizeAs(input);
+            assertThat(encoded).hasSizeLessThanOrEqualTo(input.length);
             assertThat(DatagramFrame.decode(Unpooled.wrappedBuffer(encoded))).isEqualTo(frame);
             return true;
         } catch (MalformedMessageException refusal) {

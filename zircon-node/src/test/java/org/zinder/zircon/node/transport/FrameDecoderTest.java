@@ -19,38 +19,36 @@ import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 
 class FrameDecoderTest {
-    private static final String VERSION_1_STREAM = "01" + "000002cafe" + "000001ff";
+    private static final String VERSION_2_STREAM = "00000a" + "02020000000000000000" + "000002cafe" + "000001ff";
 
     @Test
     void writesTheFixture() {
         ByteBuf stream = FrameDecoder.writeHello(Unpooled.buffer());
         FrameDecoder.writeFrame(HexFormat.of().parseHex("cafe"), stream);
         FrameDecoder.writeFrame(HexFormat.of().parseHex("ff"), stream);
-        assertThat(ByteBufUtil.hexDump(stream)).isEqualTo(VERSION_1_STREAM);
+        assertThat(ByteBufUtil.hexDump(stream)).isEqualTo(VERSION_2_STREAM);
     }
 
     @Property(seed = "1")
     void readsTheFixtureInPiecesOfAnySize(@ForAll @IntRange(min = 1, max = 10) int pieceBytes) {
-        assertThat(decode(VERSION_1_STREAM, pieceBytes)).containsExactly("hello", "cafe", "ff");
+        assertThat(decode(VERSION_2_STREAM, pieceBytes)).containsExactly("02020000000000000000", "cafe", "ff");
     }
 
     @Test
-    void rejectsOtherVersionsAndInvalidLengths() {
-        assertThatThrownBy(() -> decode("02", 1))
-                .isInstanceOf(MalformedMessageException.class)
-                .hasMessageContaining("version 2");
-        assertThatThrownBy(() -> decode("01000000", 4)).isInstanceOf(MalformedMessageException.class);
-        assertThatThrownBy(() -> decode("01ffffff", 4)).isInstanceOf(MalformedMessageException.class);
+    void rejectsInvalidLengths() {
+        assertThatThrownBy(() -> decode("000000", 4)).isInstanceOf(MalformedMessageException.class);
+        assertThatThrownBy(() -> decode("ffffff", 4)).isInstanceOf(MalformedMessageException.class);
     }
 
     @Property(tries = 500, seed = "1")
-    void datagramFrameIsRejectedOrEncodesToTheSameBytes(
+    void datagramFrameIsRejectedOrIgnoredOrEncodesToAPrefixOfItsBytes(
             @ForAll @IntRange(max = 3) int type, @ForAll @Size(max = 5) byte[] rest) {
         ByteBuf input = Unpooled.buffer().writeByte(type).writeBytes(rest);
-        boolean isValid = (type == 0 && rest.length == 0) || (type == 2 && rest.length == 4);
-        if (isValid) {
+        if (type == 3) {
+            assertThat(DatagramFrame.decode(input)).isNull();
+        } else if (type == 0 || (type == 2 && rest.length >= 4)) {
             ByteBuf encoded = DatagramFrame.decode(input.duplicate()).encode(ByteBufAllocator.DEFAULT);
-            assertThat(ByteBufUtil.hexDump(encoded)).isEqualTo(ByteBufUtil.hexDump(input));
+            assertThat(ByteBufUtil.hexDump(input)).startsWith(ByteBufUtil.hexDump(encoded));
             encoded.release();
         } else {
             assertThatThrownBy(() -> DatagramFrame.decode(input)).isInstanceOf(MalformedMessageException.class);
@@ -60,11 +58,6 @@ class FrameDecoderTest {
     private static List<String> decode(String hex, int pieceBytes) {
         List<String> events = new ArrayList<>();
         FrameDecoder decoder = new FrameDecoder(new FrameDecoder.Listener() {
-            @Override
-            public void onHello() {
-                events.add("hello");
-            }
-
             @Override
             public void onFrameStart(int lengthBytes) {}
 

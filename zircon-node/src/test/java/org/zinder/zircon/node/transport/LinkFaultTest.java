@@ -95,7 +95,9 @@ class LinkFaultTest {
         LinkEnd other = network.connect(network.startNode(), acceptor);
 
         network.run(() -> {
-            var unused = ((QuicLink) faulty.link).getChannel().writeAndFlush(Unpooled.wrappedBuffer(new byte[] {99}));
+            var unused = ((QuicLink) faulty.link)
+                    .getChannel()
+                    .writeAndFlush(Unpooled.wrappedBuffer(new byte[] {DatagramFrame.PROBE_TYPE}));
         });
         await(remote.closed);
         network.send(other, TrafficClass.FETCH, List.of(createFrame(1, 100)));

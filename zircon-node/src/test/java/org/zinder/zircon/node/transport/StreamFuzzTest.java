@@ -16,7 +16,7 @@ import org.zinder.zircon.node.fuzz.FuzzTarget;
 class StreamFuzzTest implements FuzzTarget {
     @Override
     public List<byte[]> createSeeds() {
-        return List.of(HexFormat.of().parseHex("01" + "000005" + "0200000001" + "000001" + "ff" + "008800" + "00"));
+        return List.of(HexFormat.of().parseHex("000005" + "0200000001" + "000001" + "ff" + "008800" + "00"));
     }
 
     @Override
@@ -29,12 +29,6 @@ class StreamFuzzTest implements FuzzTarget {
     private static List<Object> decodeInPieces(byte[] input, int pieceBytes) {
         List<Object> events = new ArrayList<>();
         FrameDecoder decoder = new FrameDecoder(new FrameDecoder.Listener() {
-            @Override
-            public void onHello() {
-                assertThat(events).isEmpty();
-                events.add("hello");
-            }
-
             @Override
             public void onFrameStart(int lengthBytes) {
                 assertThat(lengthBytes).isBetween(1, MessageCodec.MAX_MESSAGE_BYTES);
