@@ -8,7 +8,13 @@ import org.zinder.zircon.core.model.Opaque;
 
 /** The body of a response. {@link FetchResult.RetryLater} is a valid answer to every query. */
 public sealed interface Answer
-        permits FetchResult, Answer.ReplicaCount, Answer.Contacts, Answer.TunnelOpened, Answer.Outcome, StorageAnswer {
+        permits FetchResult,
+                Answer.ReplicaCount,
+                Answer.Contacts,
+                Answer.TunnelOpened,
+                Answer.Outcome,
+                Answer.NetworkFull,
+                StorageAnswer {
 
     /** The distinct nodes in a key's neighborhood that confirmed a durable copy, by the index of their color. */
     record ReplicaCount(List<Integer> colorCounts) implements Answer {
@@ -45,6 +51,9 @@ public sealed interface Answer
 
     /** Whether the target of an {@link Operation.OnNode} succeeded. */
     record Outcome(boolean success) implements Answer {}
+
+    /** An insert failed because too few nodes in the key's neighborhood have space. One liar can give this answer. */
+    record NetworkFull() implements Answer {}
 
     record TunnelOpened(Opaque handshakeAnswer) implements Answer {}
 }

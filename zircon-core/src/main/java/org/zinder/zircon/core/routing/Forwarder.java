@@ -81,7 +81,8 @@ final class Forwarder {
                 answer instanceof FetchResult.NotFound
                         || (answer instanceof FetchResult.Found(Chunk chunk)
                                 && chunk.getKey().equals(key));
-            case Operation.Insert _, Operation.CountReplicas _ -> answer instanceof Answer.ReplicaCount;
+            case Operation.Insert _ -> answer instanceof Answer.ReplicaCount || answer instanceof Answer.NetworkFull;
+            case Operation.CountReplicas _ -> answer instanceof Answer.ReplicaCount;
             case Operation.Lookup _ -> answer instanceof Answer.Contacts;
             case Operation.OnNode _ -> answer instanceof Answer.Outcome;
         };

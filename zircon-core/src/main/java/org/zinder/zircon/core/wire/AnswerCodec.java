@@ -18,6 +18,7 @@ final class AnswerCodec {
     private static final int TUNNEL_OPENED = 6;
     private static final int STORAGE_ANSWER = 7;
     private static final int OUTCOME = 8;
+    private static final int NETWORK_FULL = 10;
 
     /** A node lists its 32 ring neighbors and itself. */
     private static final int MAX_CONTACT_COUNT = 40;
@@ -38,6 +39,7 @@ final class AnswerCodec {
                 writer.writeByte(CONTACTS).writeList(contacts, WireWriter::writeContact);
             case Answer.TunnelOpened(Opaque handshakeAnswer) ->
                 writer.writeByte(TUNNEL_OPENED).writeOpaque(handshakeAnswer);
+            case Answer.NetworkFull() -> writer.writeByte(NETWORK_FULL);
             case Answer.Outcome(boolean success) -> writer.writeByte(OUTCOME).writeBoolean(success);
             case StorageAnswer storageAnswer ->
                 StorageCodec.writeAnswer(writer.writeByte(STORAGE_ANSWER), storageAnswer);
@@ -53,6 +55,7 @@ final class AnswerCodec {
             case REPLICA_COUNT -> Answer.ReplicaCount.of(_ -> reader.readByte());
             case CONTACTS -> new Answer.Contacts(reader.readList(MAX_CONTACT_COUNT, WireReader::readContact));
             case TUNNEL_OPENED -> new Answer.TunnelOpened(reader.readOpaque());
+            case NETWORK_FULL -> new Answer.NetworkFull();
             case OUTCOME -> new Answer.Outcome(reader.readBoolean());
             case STORAGE_ANSWER -> StorageCodec.readAnswer(reader);
             default -> throw WireReader.createTagError("answer", tag);
