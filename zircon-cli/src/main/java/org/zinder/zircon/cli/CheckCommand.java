@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.config.Units;
 import org.zinder.zircon.node.transfer.FileHealth;
 import org.zinder.zircon.node.transfer.HealthSummary;
@@ -28,7 +29,9 @@ final class CheckCommand extends ReadCommand {
     ExitCode runTransfer() throws IOException, InterruptedException {
         LinkTarget target = parseTarget();
         List<FileHealth> files = new ArrayList<>();
-        HealthSummary summary = connect().check(target, printsJson ? files::add : this::printFile);
+        ZirconClient client = connect();
+        HealthSummary summary = readPastedTarget(
+                client, target, found -> client.check(found, printsJson ? files::add : this::printFile));
         if (printsJson) {
             printJson(new Report(files, summary));
         } else {

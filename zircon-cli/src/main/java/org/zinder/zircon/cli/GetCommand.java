@@ -65,25 +65,14 @@ final class GetCommand extends ReadCommand {
 
     private void writeToStream(LinkTarget target, OutputStream stream) throws IOException, InterruptedException {
         try (ProgressBar progressBar = createProgressBar()) {
-            new Downloader(connect(), progressBar).download(target, stream);
+            ZirconClient client = connect();
+            readPastedTarget(client, target, found -> new Downloader(client, progressBar).download(found, stream));
         }
     }
 
     private void saveToPath(LinkTarget target, Path path) throws IOException, InterruptedException {
         ZirconClient client = connect();
-        Downloader.Result result;
-        try (ProgressBar progressBar = createProgressBar();
-                ShutdownNotice _ = new ShutdownNotice(() -> {
-                    progressBar.close();
-                    reportPartialDownload(target, path);
-                })) {
-            result = new Downloader(client, progressBar).download(target, path);
-        } catch (IOException e) {
-            if (!ShutdownNotice.isShuttingDown()) {
-                reportPartialDownload(target, path);
-            }
-            throw e;
-        }
+        Downloader.Result result = readPastedTarget(client, target, found -> downloadTarget(client, found, path));
         List<Substitute> substitutes = result.substitutes().stream()
                 .map(name ->
                         new Substitute(name.publishedPath(), name.savedPath().toString()))
@@ -99,6 +88,21 @@ final class GetCommand extends ReadCommand {
                     substitutes));
         } else {
             getOutput().println(result.path());
+        }
+    }
+
+    private Downloader.Result downloadTarget(ZirconClient client, LinkTarget target, Path path) throws IOException {
+        try (ProgressBar progressBar = createProgressBar();
+                ShutdownNotice _ = new ShutdownNotice(() -> {
+                    progressBar.close();
+                    reportPartialDownload(target, path);
+                })) {
+            return new Downloader(client, progressBar).download(target, path);
+        } catch (IOException e) {
+            if (!ShutdownNotice.isShuttingDown()) {
+                reportPartialDownload(target, path);
+            }
+            throw e;
         }
     }
 

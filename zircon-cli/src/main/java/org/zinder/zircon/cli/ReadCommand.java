@@ -12,6 +12,7 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.transfer.TransferException;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -55,6 +56,25 @@ abstract class ReadCommand extends TransferCommand {
     final LinkTarget parseTarget() throws IOException {
         String text = String.join(" ", linkArguments);
         return text.equals(STANDARD_STREAM) ? readTarget() : LinkTarget.parse(text);
+    }
+
+    interface TargetReader<T> {
+        T readTarget(LinkTarget target) throws IOException;
+    }
+
+    /** Tries the path exactly as it was given first, so that a correct link costs no additional fetch. */
+    final <T> T readPastedTarget(ZirconClient client, LinkTarget pasted, TargetReader<T> reader) throws IOException {
+        try {
+            return reader.readTarget(pasted);
+        } catch (TransferException e) {
+            boolean mayBeAltered = e.getReason() == TransferException.Reason.NOT_FOUND
+                    && !pasted.path().isEmpty();
+            LinkTarget resolved = mayBeAltered ? client.resolvePath(pasted) : pasted;
+            if (resolved.equals(pasted)) {
+                throw e;
+            }
+            return reader.readTarget(resolved);
+        }
     }
 
     /** Reads until a line completes the link, so that a person who pastes it need not type an end of file. */

@@ -85,6 +85,10 @@ class TransferCommandsTest {
         assertThat(runProcess("", "get", link, "--invite", invite, "-o", "copy").getOutput())
                 .isEqualTo("copy");
         assertThat(directory.resolve("copy/old/a b.pdf")).hasBinaryContent(content);
+        assertThat(runProcess("", "get", "Read:", link + "/old.", "--data-dir", readerDirectory)
+                        .getOutput())
+                .isEqualTo("./old");
+        assertThat(directory.resolve("old/a b.pdf")).hasBinaryContent(content);
     }
 
     @Test

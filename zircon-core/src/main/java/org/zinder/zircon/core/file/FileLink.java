@@ -25,13 +25,18 @@ public record FileLink(ChunkKey rootKey, FileKey fileKey) {
         return LinkTarget.parse(text).link();
     }
 
-    static FileLink decodeId(String id) {
-        byte[] bytes = new BigInteger(id, RADIX).toByteArray();
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        if (bytes.length != SIZE_BYTES || buffer.getInt(CHECKED_BYTES) != computeChecksum(bytes)) {
-            throw new IllegalArgumentException("the link is damaged: its checksum does not match");
+    /** {@code id} consists of ASCII letters and digits. */
+    static boolean hasValidChecksum(String id) {
+        if (id.length() != ID_LENGTH) {
+            return false;
         }
-        return fromBytes(Arrays.copyOf(bytes, CHECKED_BYTES));
+        byte[] bytes = new BigInteger(id, RADIX).toByteArray();
+        return bytes.length == SIZE_BYTES && ByteBuffer.wrap(bytes).getInt(CHECKED_BYTES) == computeChecksum(bytes);
+    }
+
+    /** {@code id} has a valid checksum. */
+    static FileLink decodeId(String id) {
+        return fromBytes(Arrays.copyOf(new BigInteger(id, RADIX).toByteArray(), CHECKED_BYTES));
     }
 
     /** Decodes the result of {@link #toBytes}, or throws {@link IllegalArgumentException}. */

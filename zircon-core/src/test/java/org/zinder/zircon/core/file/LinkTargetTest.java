@@ -9,6 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.model.ChunkKey;
 
@@ -36,6 +37,12 @@ class LinkTargetTest {
                 "zircon://A~-\n  B",
                 "\ufeffzircon://A~\u200bB",
                 "zircon:A~B",
+                "Watch this: zircon://A~B",
+                "zircon://A~B enjoy",
+                "see A~B and/or https://example.org/",
+                "zircon: saved as\nzircon://A~\nB\n\nsent from my phone",
+                "看这个zircon://A~B很好/不错",
+                "[zircon://A~B](zircon://A~B)",
                 "zircon://A~B/",
                 "«A~B»。"
             })
@@ -51,6 +58,41 @@ class LinkTargetTest {
         assertThat(LinkTarget.parse(LINK.toUri() + "/كتب/a (1)").path()).isEqualTo("كتب/a (1)");
         assertThat(LinkTarget.parse("(" + LINK.toUri() + "/a (1).pdf).").path()).isEqualTo("a (1).pdf");
         assertThat(LinkTarget.parse(LINK.toUri() + "/books/\n").path()).isEqualTo("books");
+    }
+
+    @Test
+    void onlyQuotesAroundTheLinkEndThePathInASentence() {
+        assertThat(LinkTarget.parse("read \"" + LINK.toUri() + "/a b\" today").path())
+                .isEqualTo("a b");
+        assertThat(LinkTarget.parse("the 'best' " + LINK.toUri() + "/l'été").path())
+                .isEqualTo("l'été");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "zircon://SHORTz, typo",
+        "Watch this: zircon://SHORT, got 105",
+        "https://example.org/book.pdf, web address",
+        "www.example.org, web address",
+        "ipfs://bafybeigdyrzt, another kind of network",
+        "magnet:?xt=urn:btih:c12fe1, another kind of network",
+        "CHK@SVbD9, another kind of network",
+        "LINK OTHER, give one at a time",
+        "hello, no link"
+    })
+    void errorNamesTheCase(String template, String expectedText) {
+        String text = template.replace("SHORT", LINK.getId().substring(0, 105))
+                .replace("LINK", LINK.toUri())
+                .replace("OTHER", new FileLink(new ChunkKey(5, 6, 7, 8), LINK.fileKey()).toUri());
+        assertThatThrownBy(() -> LinkTarget.parse(text)).hasMessageContaining(expectedText);
+    }
+
+    @Test
+    void longTextBeforeALinkIsNotACompleteId() {
+        assertThat(LinkTarget.hasCompleteId("some words ".repeat(50))).isFalse();
+        assertThat(LinkTarget.hasCompleteId(LINK.toUri().substring(0, 70))).isFalse();
+        assertThat(LinkTarget.hasCompleteId("zircon://" + "x".repeat(FileLink.ID_LENGTH)))
+                .isTrue();
     }
 
     @Test

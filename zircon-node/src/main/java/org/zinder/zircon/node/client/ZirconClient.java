@@ -140,6 +140,12 @@ public final class ZirconClient {
                 body);
     }
 
+    /** The entry that a pasted path stands for, as {@code docs/formats/files.md} describes. */
+    public LinkTarget resolvePath(LinkTarget pasted) throws IOException {
+        JsonNode response = createGet("/v1/paths/" + encodeTarget(pasted)).receiveJson();
+        return new LinkTarget(pasted.link(), response.path("path").asString());
+    }
+
     /** Counts the replicas of every chunk, and reports each file to {@code onFile} in the order of their paths. */
     public HealthSummary check(LinkTarget target, Consumer<FileHealth> onFile) throws IOException {
         InputStream body = createGet("/v1/checks/" + encodeTarget(target)).receiveBody();

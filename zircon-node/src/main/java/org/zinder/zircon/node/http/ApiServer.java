@@ -65,6 +65,8 @@ public final class ApiServer implements AutoCloseable {
 
     private static void addFileRoutes(Router router, Authenticator authenticator, FileService service) {
         var guard = new TransferGuard();
+        router.addPrefixRoute(
+                GET, "/v1/paths/", Access.READ, guard.wrapPrefixHandler(new PathEndpoint(service)::resolvePath));
         var files = new FileEndpoints(service);
         router.addRoute(POST, "/v1/files", Access.FULL, guard.wrapHandler(files::publishFile));
         router.addPrefixRoute(GET, "/v1/uploads/", Access.FULL, files::getUploadProgress);

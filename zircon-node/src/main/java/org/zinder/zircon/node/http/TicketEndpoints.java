@@ -13,6 +13,7 @@ import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.transfer.FileService;
+import org.zinder.zircon.node.transfer.PathResolver;
 import org.zinder.zircon.node.transfer.Publication;
 import org.zinder.zircon.node.transfer.TransferException;
 
@@ -75,7 +76,7 @@ final class TicketEndpoints {
                 LinkTarget.parse(Objects.requireNonNullElse(request.link(), "")),
                 Objects.requireNonNullElse(request.path(), ""));
         try (Publication publication = files.open(target.link())) {
-            Resource resource = Resource.resolveTarget(publication, target);
+            Resource resource = Resource.resolveTarget(publication, PathResolver.resolvePath(publication, target));
             Ticket ticket = new Ticket(resource, new AtomicLong(), new AtomicBoolean(), new AtomicReference<>());
             keepPublicationOpen(ticket);
             exchange.sendJson(HttpResponseStatus.CREATED, createResponse(tickets.issueToken(ticket), resource));

@@ -68,6 +68,13 @@ abstract class ClientFixture {
         }
     }
 
+    void createFiles(String... paths) throws IOException {
+        for (String path : paths) {
+            Files.createDirectories(input.resolve(path).getParent());
+            Files.writeString(input.resolve(path), path);
+        }
+    }
+
     /** Maps each relative path to a hash of its bytes, or to 0 for a directory. */
     static Map<String, Integer> describeTree(Path root) throws IOException {
         Map<String, Integer> tree = new TreeMap<>();

@@ -52,11 +52,4 @@ class SourceFilterTest extends ClientFixture {
                 .isThrownBy(() -> new SourceFilter(false, List.of(pattern)))
                 .withMessageContaining("pattern '" + pattern + "'");
     }
-
-    private void createFiles(String... paths) throws IOException {
-        for (String path : paths) {
-            Files.createDirectories(input.resolve(path).getParent());
-            Files.writeString(input.resolve(path), path);
-        }
-    }
 }

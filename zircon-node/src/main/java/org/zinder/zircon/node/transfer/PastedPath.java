@@ -1,0 +1,80 @@
+package org.zinder.zircon.node.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.text.Normalizer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The paths that a pasted path may stand for, after a messenger, a browser or a sentence has altered it. */
+final class PastedPath {
+    private static final Pattern TRAILING_CHARACTER =
+            Pattern.compile("[\\s\\p{Z}\\p{Cf}\\p{Pe}\\p{Pf}\\p{So}\\uFE0F/\"'`>.,;:!?…。、，！？؟،؛۔।]");
+
+    /** The zero-width joiner and non-joiner are part of the spelling of Persian and other languages. */
+    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cf}&&[^\\u200C\\u200D]]");
+
+    private static final Pattern SPACE = Pattern.compile("\\p{Zs}");
+    private static final Pattern LAST_EXTENSION = Pattern.compile("(?s).*\\.\\d?\\p{Alpha}\\p{Alnum}*+");
+
+    /** Each spelling costs a lookup in the network, so a longer run of punctuation is only tried as a whole. */
+    private static final int MAX_KEPT_TRAILING_CHARACTERS = 3;
+
+    private PastedPath() {}
+
+    /** Starts with {@code path} itself, so that an exact match wins, and continues with the smallest changes. */
+    static List<String> listSpellings(String path) {
+        SequencedSet<String> spellings = new LinkedHashSet<>();
+        for (String text : List.of(path, decodePercent(path))) {
+            addPrefixes(text, spellings);
+            addPrefixes(
+                    SPACE.matcher(INVISIBLE_CHARACTER.matcher(text).replaceAll(""))
+                            .replaceAll(" "),
+                    spellings);
+        }
+        return List.copyOf(spellings);
+    }
+
+    /** The segments of one path may have different forms, if they were named on different systems. */
+    static List<String> listNormalForms(String segment) {
+        return Stream.of(
+                        segment,
+                        Normalizer.normalize(segment, Normalizer.Form.NFC),
+                        Normalizer.normalize(segment, Normalizer.Form.NFD))
+                .distinct()
+                .toList();
+    }
+
+    private static void addPrefixes(String text, SequencedSet<String> spellings) {
+        spellings.add(text);
+        int end = text.length();
+        while (end > 0
+                && TRAILING_CHARACTER
+                        .matcher(Character.toString(text.codePointBefore(end)))
+                        .matches()) {
+            end = text.offsetByCodePoints(end, -1);
+        }
+        int trailingCount = Math.min(text.codePointCount(end, text.length()), MAX_KEPT_TRAILING_CHARACTERS);
+        for (int keptCount = trailingCount; keptCount >= 0; keptCount--) {
+            spellings.add(text.substring(0, text.offsetByCodePoints(end, keptCount)));
+        }
+        // Only an extension shows where a name ends and a sentence continues: "Volume 2" must not open "Volume".
+        Matcher name = LAST_EXTENSION.matcher(text);
+        if (name.lookingAt() && text.substring(name.end()).matches(TRAILING_CHARACTER + "{0,3}\\s[^/]*")) {
+            spellings.add(name.group());
+        }
+    }
+
+    private static String decodePercent(String path) {
+        try {
+            return URLDecoder.decode(path.replace("+", "%2B"), UTF_8);
+        } catch (IllegalArgumentException notEncoded) {
+            return path;
+        }
+    }
+}

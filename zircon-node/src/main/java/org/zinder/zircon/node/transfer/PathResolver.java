@@ -1,0 +1,66 @@
+package org.zinder.zircon.node.transfer;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.zinder.zircon.core.file.EntryPaths;
+import org.zinder.zircon.core.file.LinkTarget;
+
+/** Finds the entry of a publication that a {@link PastedPath} stands for, with lookups and without a listing. */
+public final class PathResolver {
+    private final Publication publication;
+    private final Map<String, Boolean> existenceByPath = new HashMap<>();
+
+    private PathResolver(Publication publication) {
+        this.publication = publication;
+    }
+
+    /** Returns the target with its published path, or {@code pasted} itself if nothing matches it. */
+    public static LinkTarget resolvePath(Publication publication, LinkTarget pasted) throws IOException {
+        PathResolver resolver = new PathResolver(publication);
+        for (String spelling : PastedPath.listSpellings(pasted.path())) {
+            Optional<String> path = resolver.findInAnyNormalForm(spelling);
+            if (path.isPresent()) {
+                return new LinkTarget(pasted.link(), path.get());
+            }
+        }
+        return pasted;
+    }
+
+    private Optional<String> findInAnyNormalForm(String path) throws IOException {
+        if (containsPath(path)) {
+            return Optional.of(path);
+        }
+        if (PastedPath.listNormalForms(path).size() == 1) {
+            return Optional.empty();
+        }
+        Optional<String> resolved = Optional.of("");
+        for (String segment : path.split("/", -1)) {
+            if (resolved.isPresent()) {
+                resolved = findChild(resolved.get(), segment);
+            }
+        }
+        return resolved;
+    }
+
+    private Optional<String> findChild(String directoryPath, String name) throws IOException {
+        for (String form : PastedPath.listNormalForms(name)) {
+            String path = EntryPaths.toPrefix(directoryPath) + form;
+            if (containsPath(path)) {
+                return Optional.of(path);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean containsPath(String path) throws IOException {
+        Boolean exists = existenceByPath.get(path);
+        if (exists == null) {
+            exists = !path.endsWith("/")
+                    && (publication.findFile(path).isPresent() || publication.containsDirectory(path));
+            existenceByPath.put(path, exists);
+        }
+        return exists;
+    }
+}
