@@ -6,9 +6,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.identity.BulletinFile;
 import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.identity.InviteField;
 import org.zinder.zircon.node.identity.PrivateFiles;
@@ -67,6 +70,32 @@ final class NetworkCommand {
                         "Created a network. Keep %s secret and back it up.%n"
                                 + "Next: zircon network invite %s --role volunteer --count 16%n",
                         directory.resolve(Authority.KEY_FILE_NAME), directory);
+    }
+
+    @Command(name = "bulletin", description = "Sign the network's current revocations and settings.")
+    void signBulletin(
+            @Parameters(paramLabel = "DIR", description = "The authority's directory.") Path directory,
+            @Option(
+                            names = "--node-count",
+                            paramLabel = "N",
+                            description = "The number of volunteers that are online by day, after a permanent loss.")
+                    @Nullable
+                    Integer nodeCount,
+            @Option(
+                            names = {"-o", "--output"},
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "The file to write, for 'zircon announce'.")
+                    Path outputFile)
+            throws IOException {
+        SignedBulletin signed = Authority.load(directory)
+                .issueBulletin(directory, bulletin -> nodeCount == null ? bulletin : bulletin.withNodeCount(nodeCount));
+        BulletinFile.write(outputFile, signed.encoded());
+        spec.commandLine()
+                .getErr()
+                .printf(
+                        "Signed bulletin %d. Next, on any node: zircon announce %s%n",
+                        signed.content().sequence(), outputFile);
     }
 
     @Command(name = "invite", description = "Write new invites to DIR/invites and print their paths, one per line.")

@@ -97,6 +97,7 @@ public final class ZirconCommand {
         subcommands.put("node", NodeCommand.class);
         subcommands.put("status", StatusCommand.class);
         subcommands.put("network", NetworkCommand.class);
+        subcommands.put("announce", AnnounceCommand.class);
 
         // Test clusters.
         subcommands.put("demo", DemoCommand.class);

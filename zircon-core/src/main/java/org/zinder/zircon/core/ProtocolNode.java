@@ -14,7 +14,10 @@ import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.BulletinGossip;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.BulletinMessage;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
@@ -27,7 +30,9 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.ring.Ring;
 import org.zinder.zircon.core.routing.Destination;
 import org.zinder.zircon.core.routing.Router;
@@ -42,7 +47,7 @@ import org.zinder.zircon.core.tunnel.Tunnels;
 public final class ProtocolNode {
     private static final Duration SAVE_INTERVAL = Duration.ofMinutes(10);
 
-    /** The delay of a save after a change that a restart must not forget: a new guard or a higher size peak. */
+    /** The delay of a save after a change that a restart must not forget: a new guard or a larger network. */
     private static final Duration SAVE_DELAY = Duration.ofSeconds(1);
 
     private final Host host;
@@ -55,12 +60,13 @@ public final class ProtocolNode {
     private final Storage storage;
     private final Tunnels tunnels;
     private final Client client;
-    private int savedSizePeak;
+    private final BulletinGossip bulletins;
+    private SizeHistory savedSizeHistory;
 
     public ProtocolNode(Host host, NodeSettings settings) {
         this.host = host;
         this.initialState = loadState(host, settings.self());
-        this.savedSizePeak = initialState.networkSizePeak();
+        this.savedSizeHistory = initialState.sizeHistory();
         Member certified = settings.self();
         Member self = certified.role() == Role.READER
                 ? new Member(certified.id(), Role.READER, initialState.color())
@@ -68,9 +74,10 @@ public final class ProtocolNode {
         Wiring wiring = new Wiring();
         this.saveAlarm = new Alarm(host.scheduler(), this::saveState);
         this.peers = new PeerTable(host, self, wiring);
+        this.bulletins = new BulletinGossip(host, peers, this::applyBulletin);
         this.router = new Router(host, peers, this::getNetworkSize, settings, wiring, counters);
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
-        this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizePeak, this::onRingChanged);
+        this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizeHistory, this::onRingChanged);
         this.storage = new Storage(host, settings, ring, router::routeFromExit, counters);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, wiring);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
@@ -80,8 +87,20 @@ public final class ProtocolNode {
     public void start() {
         peers.listen();
         storage.start();
+        if (initialState.bulletin() instanceof Opaque saved) {
+            bulletins.offerBulletin(saved);
+        }
         ring.start(initialState.knownPeers());
-        tunnels.start(initialState.guards(), savedSizePeak);
+        tunnels.start(initialState.guards(), savedSizeHistory.peak());
+    }
+
+    /** See {@link BulletinGossip#offerBulletin}. */
+    public boolean announceBulletin(Opaque signedBulletin) {
+        return bulletins.offerBulletin(signedBulletin);
+    }
+
+    public Bulletin getBulletin() {
+        return bulletins.getBulletin();
     }
 
     /** Opens a session for one file. */
@@ -126,15 +145,24 @@ public final class ProtocolNode {
             return saved;
         }
         Color color = self.role() == Role.READER ? Color.ALL.get(host.random().nextInt(Color.COUNT)) : self.color();
-        return new StateStore.SavedState(color, List.of(), List.of(), 0);
+        return new StateStore.SavedState(color, List.of(), List.of(), SizeHistory.UNKNOWN, null);
     }
 
     private void saveState() {
-        savedSizePeak = ring.getNetworkSizePeak();
+        savedSizeHistory = ring.getSizeHistory();
         host.stateStore()
                 .save(new StateStore.SavedState(
-                        peers.getSelf().color(), tunnels.listGuardContacts(), ring.listKnownPeers(), savedSizePeak));
+                        peers.getSelf().color(),
+                        tunnels.listGuardContacts(),
+                        ring.listKnownPeers(),
+                        savedSizeHistory,
+                        bulletins.findEncodedBulletin()));
         saveAlarm.runWithin(SAVE_INTERVAL);
+    }
+
+    private void applyBulletin(Bulletin bulletin) {
+        ring.startSizeEpoch(bulletin.statedSize());
+        saveAlarm.runWithin(0);
     }
 
     private int getNetworkSize() {
@@ -149,8 +177,8 @@ public final class ProtocolNode {
 
     private void onRingChanged() {
         storage.onRingChanged();
-        tunnels.onRingChanged(ring.getNeighbors().size(), ring.getNetworkSizePeak());
-        if (ring.getNetworkSizePeak() > savedSizePeak) {
+        tunnels.onRingChanged(ring.getNeighbors().size(), ring.getSizeHistory().peak());
+        if (ring.getSizeHistory().exceeds(savedSizeHistory)) {
             saveAlarm.runWithin(SAVE_DELAY);
         }
     }
@@ -161,6 +189,7 @@ public final class ProtocolNode {
         public void onPeerChanged(Peer peer) {
             ring.onPeerChanged(peer);
             tunnels.onPeerChanged(peer);
+            bulletins.onPeerChanged(peer);
         }
 
         @Override
@@ -169,6 +198,7 @@ public final class ProtocolNode {
                 case Message.TunnelFrame frame -> tunnels.handleFrame(peer, frame);
                 case Message.Request(int requestId, Query query) -> handleRequest(peer, requestId, query);
                 case Message.TunnelClose close -> tunnels.handleClose(peer, close);
+                case BulletinMessage bulletinMessage -> bulletins.handleMessage(peer, bulletinMessage);
                 case StorageNotice notice
                 when peer.getMember().role() != Role.READER -> storage.handleNotice(peer, notice);
                 default -> peer.close();

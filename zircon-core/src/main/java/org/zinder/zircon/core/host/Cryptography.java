@@ -35,6 +35,8 @@ public interface Cryptography {
 
     boolean verifyStamp(ChunkKey key, Opaque stamp);
 
+    boolean verifyAuthoritySignature(byte[] message, byte[] signature);
+
     /** The reader's side of a handshake in progress. */
     interface Handshake {
         /** Fresh for each handshake and free of anything that identifies the reader. */

@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SizeHistory;
 
 /** Keeps the little that a node remembers across restarts, apart from chunks. */
 public interface StateStore {
@@ -19,6 +21,12 @@ public interface StateStore {
      *
      * @param color the node's color, which a reader draws at random on its first start
      * @param knownPeers nodes to join through when every seed is down
+     * @param bulletin the newest signed bulletin, if the node has received one
      */
-    record SavedState(Color color, List<Contact> guards, List<Contact> knownPeers, int networkSizePeak) {}
+    record SavedState(
+            Color color,
+            List<Contact> guards,
+            List<Contact> knownPeers,
+            SizeHistory sizeHistory,
+            @Nullable Opaque bulletin) {}
 }

@@ -32,6 +32,9 @@ public final class Peer implements Neighbor, Link.Listener {
     /** A request and its answer each wait at both ends. This host's lag stands for the peer's too. */
     private static final int LAGS_PER_ROUND_TRIP = 4;
 
+    /** The time for a last message to leave before its link closes. */
+    private static final Duration NOTICE_LINGER = Duration.ofSeconds(2);
+
     private final PeerTable table;
     private final Scheduler scheduler;
     private final Link link;
@@ -248,6 +251,16 @@ public final class Peer implements Neighbor, Link.Listener {
         table.handleClosed(this);
         if (pendingRequests != null) {
             List.copyOf(pendingRequests.values()).forEach(request -> request.complete(FetchResult.RETRY_LATER));
+        }
+    }
+
+    /** Like {@link #close} for all local components, but the link first sends {@code notice} at the lowest priority. */
+    void closeWithNotice(Message notice) {
+        if (send(notice, TrafficClass.REPAIR)) {
+            scheduler.schedule(NOTICE_LINGER, link::close);
+            onClosed();
+        } else {
+            close();
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Host;
@@ -26,6 +27,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
 
 /** All links of a node. It keeps one link per volunteer, sends this node's status, and closes links nobody uses. */
 public final class PeerTable {
@@ -57,8 +59,12 @@ public final class PeerTable {
     private @Nullable InetSocketAddress unanimousAddress;
 
     private int networkSize;
-    private int networkSizePeak;
+    private SizeHistory sizeHistory = SizeHistory.UNKNOWN;
+    private int bulletinSequence;
+    private @Nullable Refusal refusal;
     private long inviteConflictUntilNanos;
+
+    private record Refusal(Predicate<NodeId> isRevoked, Message notice) {}
 
     /** Receives the events of all peers. */
     public interface Listener {
@@ -148,10 +154,21 @@ public final class PeerTable {
         peers.forEach(this::sendStatus);
     }
 
-    public void advertiseNetworkSize(int estimate, int peak) {
+    public void advertiseNetworkSize(int estimate, SizeHistory history) {
         networkSize = estimate;
-        networkSizePeak = peak;
+        sizeHistory = history;
         peers.forEach(this::sendStatus);
+    }
+
+    public void advertiseBulletin(int sequence) {
+        bulletinSequence = sequence;
+        peers.forEach(this::sendStatus);
+    }
+
+    /** Closes the present and future links of revoked members. Each gets {@code notice}, which tells it the reason. */
+    public void refuseMembers(Predicate<NodeId> isRevoked, Message notice) {
+        refusal = new Refusal(isRevoked, notice);
+        List.copyOf(peers).forEach(this::closeIfRevoked);
     }
 
     /** Closes all links without notifying any local component. */
@@ -161,7 +178,12 @@ public final class PeerTable {
 
     /** Adds a dialed link. Calls back with the peer once its status is known, or with null if the link closes first. */
     void addOutboundLink(Link link, Consumer<@Nullable Peer> callback) {
-        statusCallbacks.put(addPeer(link, true), callback);
+        Peer peer = addPeer(link, true);
+        if (peer.isClosed()) {
+            callback.accept(null);
+        } else {
+            statusCallbacks.put(peer, callback);
+        }
     }
 
     QueryLimiter getQueryLimiter() {
@@ -233,8 +255,15 @@ public final class PeerTable {
         Peer peer = new Peer(this, host.scheduler(), link, outbound);
         link.setListener(peer);
         peers.add(peer);
+        closeIfRevoked(peer);
         handleInterestChanged(peer);
         return peer;
+    }
+
+    private void closeIfRevoked(Peer peer) {
+        if (refusal != null && refusal.isRevoked().test(peer.getMember().id())) {
+            peer.closeWithNotice(refusal.notice());
+        }
     }
 
     /**
@@ -313,6 +342,7 @@ public final class PeerTable {
                 peer.getRemoteAddress(),
                 host.transport().getUplinkBytesPerSecond(),
                 networkSize,
-                networkSizePeak));
+                sizeHistory,
+                bulletinSequence));
     }
 }

@@ -10,6 +10,7 @@ public sealed interface Message
                 Message.Response,
                 Message.TunnelFrame,
                 Message.TunnelClose,
+                BulletinMessage,
                 PeerStatus,
                 StorageNotice {
 

@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.message;
 
 import java.net.InetSocketAddress;
+import org.zinder.zircon.core.model.SizeHistory;
 
 /**
  * A node's description of itself and of its use of one link, sent when the link opens and whenever a field changes.
@@ -8,7 +9,7 @@ import java.net.InetSocketAddress;
  * @param incarnation a random value that changes when the sender restarts
  * @param observedAddress the source address at which the sender sees the receiver
  * @param networkSize the sender's estimate from its own ring neighbors, or 0 if it has none
- * @param networkSizePeak the decaying maximum of the network's size that the sender remembers, or 0
+ * @param bulletinSequence the sequence number of the sender's newest bulletin, or 0
  */
 public record PeerStatus(
         long incarnation,
@@ -17,7 +18,8 @@ public record PeerStatus(
         InetSocketAddress observedAddress,
         int uplinkBytesPerSecond,
         int networkSize,
-        int networkSizePeak)
+        SizeHistory sizeHistory,
+        int bulletinSequence)
         implements Message {
 
     /** Why the sender keeps the link. A link closes when neither end has an interest. */

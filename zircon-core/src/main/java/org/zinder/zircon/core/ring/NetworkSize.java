@@ -3,36 +3,26 @@ package org.zinder.zircon.core.ring;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
- * Estimates the number of ring nodes, and compares it with a slowly decaying peak. A part of the network that is cut
- * off forms a ring that looks healthy but lacks keys, and only its low density reveals it. Sizes from peers pass
- * through {@link SizeEstimate} and peaks through a median, so both ignore the extreme claim of one liar.
+ * Estimates the number of ring nodes, and compares it with the {@link ExpectedSize}. A part of the network that is cut
+ * off forms a ring that looks healthy but lacks keys, and only its low density reveals it.
  */
 final class NetworkSize {
-    /** Losing a fifth leaves 0.7 to 0.9 of the peak, and each half of an even split has 0.4 to 0.6. */
-    private static final double MIN_INTACT_SHARE = 0.6;
-
-    /** The local estimate reacts before the peers' do, but its standard deviation is a fifth. */
-    private static final double MIN_LOCAL_SHARE = 0.3;
-
-    private static final Duration PEAK_HALF_LIFE = Duration.ofHours(12);
-
     /** A change by the first factor is advertised at once, and one by the second after a quiet interval. */
     private static final double URGENT_CHANGE = 1.2;
 
     private static final double ROUTINE_CHANGE = 1.08;
     private static final Duration QUIET_INTERVAL = Duration.ofSeconds(30);
 
-    private static final int MIN_INHERITANCE_SAMPLE_COUNT = 8;
     private static final Duration UPDATE_DELAY = Duration.ofSeconds(1);
     private static final Duration UPDATE_INTERVAL = Duration.ofMinutes(5);
 
@@ -41,24 +31,21 @@ final class NetworkSize {
     private final PeerTable peers;
     private final Runnable changeListener;
     private final Alarm updateAlarm;
+    private final ExpectedSize expectedSize;
     private int localEstimate = 1;
     private int estimate = 1;
-    private double peak;
-    private long peakDecayedAtNanos;
-    private int inheritedPeak;
-    private int inheritanceSampleCount;
-    private boolean inheritanceFinal;
+    private long updatedAtNanos;
     private int advertisedEstimate;
-    private int advertisedPeak;
+    private SizeHistory advertisedHistory = SizeHistory.UNKNOWN;
     private int advertisedUplink;
     private long advertisedAtNanos;
 
-    NetworkSize(Host host, PeerTable peers, int savedPeak, Runnable changeListener) {
+    NetworkSize(Host host, PeerTable peers, SizeHistory savedHistory, Runnable changeListener) {
         this.scheduler = host.scheduler();
         this.transport = host.transport();
         this.peers = peers;
-        this.peak = savedPeak;
-        this.peakDecayedAtNanos = scheduler.getNanoTime();
+        this.expectedSize = new ExpectedSize(savedHistory);
+        this.updatedAtNanos = scheduler.getNanoTime();
         this.changeListener = changeListener;
         this.updateAlarm = new Alarm(scheduler, this::update);
     }
@@ -67,16 +54,20 @@ final class NetworkSize {
         return estimate;
     }
 
-    /** The peak to advertise and to save. It omits the claim of a single peer, so that a lie cannot spread. */
-    int getPeak() {
-        return (int) Math.round(Math.max(peak, inheritanceSampleCount > 1 ? inheritedPeak : 0));
+    SizeHistory getHistory() {
+        return expectedSize.getHistory();
     }
 
     boolean isIntact() {
-        int expectedSize = Math.max(getPeak(), inheritedPeak);
-        return estimate > 1
-                && estimate >= MIN_INTACT_SHARE * expectedSize
-                && (!peers.isOnRing() || localEstimate >= MIN_LOCAL_SHARE * expectedSize);
+        return expectedSize.acceptsEstimate(estimate)
+                && (!peers.isOnRing() || expectedSize.acceptsLocalEstimate(localEstimate));
+    }
+
+    /** The stated count may be years old, so the peers' claims apply before anything relies on it. */
+    void startEpoch(SizeHistory stated) {
+        if (expectedSize.startEpoch(stated) && !peers.getPeers().isEmpty()) {
+            update();
+        }
     }
 
     void onPeerChanged(Peer peer) {
@@ -92,11 +83,11 @@ final class NetworkSize {
     }
 
     private void update() {
-        List<PeerStatus> statuses = new ArrayList<>();
+        List<SizeHistory> histories = new ArrayList<>();
         List<SizeEstimate.Sample> samples = new ArrayList<>();
         for (Peer peer : peers.isOnRing() ? peers.getRoutingTable().getPeers() : peers.getPeers()) {
             if (peer.isOnRing() && peer.getStatus() instanceof PeerStatus status && status.networkSize() > 0) {
-                statuses.add(status);
+                histories.add(status.sizeHistory());
                 samples.add(new SizeEstimate.Sample(peer.getLocation(), status.networkSize()));
             }
         }
@@ -105,35 +96,21 @@ final class NetworkSize {
         }
         SizeEstimate combined = SizeEstimate.combineSamples(samples);
         estimate = combined.size();
-        updatePeak(statuses, combined.lowerBound());
+        long nowNanos = scheduler.getNanoTime();
+        // A process that was suspended has not seen the network meanwhile.
+        expectedSize.update(combined, histories, Math.min(nowNanos - updatedAtNanos, UPDATE_INTERVAL.toNanos()));
+        updatedAtNanos = nowNanos;
         advertiseChanges();
         updateAlarm.runWithin(UPDATE_INTERVAL);
         changeListener.run();
-    }
-
-    private void updatePeak(List<PeerStatus> statuses, int sizeLowerBound) {
-        long nowNanos = scheduler.getNanoTime();
-        peak *= Math.pow(0.5, (double) (nowNanos - peakDecayedAtNanos) / PEAK_HALF_LIFE.toNanos());
-        peakDecayedAtNanos = nowNanos;
-        // The peak keeps the largest error for hours, so an estimate from a small part of the ring counts less.
-        peak = Math.max(peak, sizeLowerBound);
-        // A joiner takes its peers' peak. The value is revised until enough peers have outvoted a lying first one.
-        if (!inheritanceFinal) {
-            inheritedPeak = getMedian(statuses.stream().mapToInt(PeerStatus::networkSizePeak));
-            inheritanceSampleCount = statuses.size();
-            if (inheritanceSampleCount >= MIN_INHERITANCE_SAMPLE_COUNT) {
-                peak = Math.max(peak, inheritedPeak);
-                inheritedPeak = 0;
-                inheritanceFinal = true;
-            }
-        }
     }
 
     /** The status also carries the uplink capacity, which the transport may revise. */
     private void advertiseChanges() {
         int ownEstimate = peers.isOnRing() ? localEstimate : 0;
         int uplink = transport.getUplinkBytesPerSecond();
-        double change = Math.max(getRatio(ownEstimate, advertisedEstimate), getRatio(getPeak(), advertisedPeak));
+        SizeHistory history = getHistory();
+        double change = Math.max(getRatio(ownEstimate, advertisedEstimate), getRatio(history, advertisedHistory));
         boolean quiet = scheduler.getNanoTime() - advertisedAtNanos >= QUIET_INTERVAL.toNanos();
         if (change > ROUTINE_CHANGE && !quiet) {
             updateAlarm.runWithin(QUIET_INTERVAL);
@@ -141,9 +118,9 @@ final class NetworkSize {
         if (change > (quiet ? ROUTINE_CHANGE : URGENT_CHANGE) || getRatio(uplink, advertisedUplink) > URGENT_CHANGE) {
             advertisedAtNanos = scheduler.getNanoTime();
             advertisedEstimate = ownEstimate;
-            advertisedPeak = getPeak();
+            advertisedHistory = history;
             advertisedUplink = uplink;
-            peers.advertiseNetworkSize(advertisedEstimate, advertisedPeak);
+            peers.advertiseNetworkSize(ownEstimate, history);
         }
     }
 
@@ -151,9 +128,9 @@ final class NetworkSize {
         return Math.max(first, second) / Math.max(0.5, Math.min(first, second));
     }
 
-    /** The lower median, or 0 without values. */
-    private static int getMedian(IntStream values) {
-        int[] sorted = values.sorted().toArray();
-        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    private static double getRatio(SizeHistory first, SizeHistory second) {
+        return first.epoch() == second.epoch()
+                ? Math.max(getRatio(first.peak(), second.peak()), getRatio(first.maximum(), second.maximum()))
+                : Double.POSITIVE_INFINITY;
     }
 }

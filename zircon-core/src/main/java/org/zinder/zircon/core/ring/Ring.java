@@ -13,6 +13,7 @@ import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.routing.Router;
 
 /** Connects the parts of this package, and presents their state to the rest of the node. */
@@ -35,11 +36,11 @@ public final class Ring implements RingView {
             Dialer dialer,
             Router router,
             List<InetSocketAddress> seeds,
-            int savedSizePeak,
+            SizeHistory savedSizeHistory,
             Runnable changeListener) {
         this.peers = peers;
         this.changeListener = changeListener;
-        this.networkSize = new NetworkSize(host, peers, savedSizePeak, this::notifyChanged);
+        this.networkSize = new NetworkSize(host, peers, savedSizeHistory, this::notifyChanged);
         this.ringLinks = new RingLinks(host, peers, dialer, this::onNeighborsChanged, this::rememberLostNeighbor);
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
         this.bootstrap =
@@ -91,8 +92,13 @@ public final class Ring implements RingView {
         return reachabilityCheck.isKnownOffRing();
     }
 
-    public int getNetworkSizePeak() {
-        return networkSize.getPeak();
+    public SizeHistory getSizeHistory() {
+        return networkSize.getHistory();
+    }
+
+    /** Applies the node count that the authority stated, unless this node has applied it before. */
+    public void startSizeEpoch(SizeHistory stated) {
+        networkSize.startEpoch(stated);
     }
 
     @Override

@@ -2,12 +2,14 @@ package org.zinder.zircon.core.wire;
 
 import java.nio.ByteBuffer;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.BulletinMessage;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SizeHistory;
 
 /** Converts link messages to and from bytes. Every variant starts with a one-byte tag. */
 public final class MessageCodec {
@@ -21,6 +23,8 @@ public final class MessageCodec {
     private static final int TUNNEL_CLOSE = 5;
     private static final int PEER_STATUS = 6;
     private static final int STORAGE_NOTICE = 7;
+    private static final int BULLETIN_GET = 12;
+    private static final int BULLETIN_COPY = 13;
 
     private MessageCodec() {}
 
@@ -70,7 +74,13 @@ public final class MessageCodec {
                         .writeAddress(status.observedAddress())
                         .writeInt(status.uplinkBytesPerSecond())
                         .writeInt(status.networkSize())
-                        .writeInt(status.networkSizePeak());
+                        .writeInt(status.sizeHistory().epoch())
+                        .writeInt(status.sizeHistory().peak())
+                        .writeInt(status.sizeHistory().maximum())
+                        .writeInt(status.bulletinSequence());
+            case BulletinMessage.GetBulletin() -> writer.writeByte(BULLETIN_GET);
+            case BulletinMessage.BulletinCopy(Opaque signedBulletin) ->
+                writer.writeByte(BULLETIN_COPY).writeOpaque(signedBulletin);
             case StorageNotice notice -> StorageCodec.writeNotice(writer.writeByte(STORAGE_NOTICE), notice);
         };
     }
@@ -94,7 +104,11 @@ public final class MessageCodec {
                         reader.readAddress(),
                         reader.readNonNegativeInt(),
                         reader.readNonNegativeInt(),
+                        new SizeHistory(
+                                reader.readNonNegativeInt(), reader.readNonNegativeInt(), reader.readNonNegativeInt()),
                         reader.readNonNegativeInt());
+            case BULLETIN_GET -> new BulletinMessage.GetBulletin();
+            case BULLETIN_COPY -> new BulletinMessage.BulletinCopy(reader.readOpaque());
             case STORAGE_NOTICE -> StorageCodec.readNotice(reader);
             default -> throw WireReader.createTagError("message", tag);
         };

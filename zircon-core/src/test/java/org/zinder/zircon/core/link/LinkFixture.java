@@ -28,6 +28,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.support.Counters;
 
 /** The link layer of one red volunteer. Its remote nodes accept a dial, send a status and answer nothing else. */
@@ -168,7 +169,14 @@ public final class LinkFixture {
         @Override
         public void setListener(Listener listener) {
             PeerStatus status = new PeerStatus(
-                    1, Interest.ROUTING, Reachability.DIRECT, createAddress(0), UPLINK_BYTES_PER_SECOND, 0, 0);
+                    1,
+                    Interest.ROUTING,
+                    Reachability.DIRECT,
+                    createAddress(0),
+                    UPLINK_BYTES_PER_SECOND,
+                    0,
+                    SizeHistory.UNKNOWN,
+                    0);
             scheduler.schedule(ROUND_TRIP, () -> listener.onMessage(status));
         }
 

@@ -7,6 +7,7 @@ import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.SizeHistory;
 
 class PeerTest {
     @Test
@@ -15,8 +16,15 @@ class PeerTest {
         Peer peer = fixture.connect(fixture.addRemoteNode(Color.RED));
         assertThat(fixture.isSlowByAddress).containsEntry(peer.getRemoteAddress(), false);
 
-        peer.onMessage(
-                new PeerStatus(1, Interest.ROUTING, Reachability.DIRECT, LinkFixture.createAddress(0), 187_500, 0, 0));
+        peer.onMessage(new PeerStatus(
+                1,
+                Interest.ROUTING,
+                Reachability.DIRECT,
+                LinkFixture.createAddress(0),
+                187_500,
+                0,
+                SizeHistory.UNKNOWN,
+                0));
         assertThat(fixture.isSlowByAddress).containsEntry(peer.getRemoteAddress(), true);
     }
 }

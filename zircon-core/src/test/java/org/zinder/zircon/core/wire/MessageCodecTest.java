@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.BulletinMessage;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
@@ -31,6 +32,7 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
 
 class MessageCodecTest {
@@ -67,8 +69,17 @@ class MessageCodecTest {
         messages.add(new Message.Accepted(1));
         messages.add(new Message.TunnelFrame(2, true, opaque));
         messages.add(new Message.TunnelClose(3, false));
-        messages.add(
-                new PeerStatus(4, PeerStatus.Interest.ROUTING, PeerStatus.Reachability.HOLE_PUNCH, ADDRESS, 5, 6, 7));
+        messages.add(new PeerStatus(
+                4,
+                PeerStatus.Interest.ROUTING,
+                PeerStatus.Reachability.HOLE_PUNCH,
+                ADDRESS,
+                5,
+                4,
+                new SizeHistory(6, 7, 8),
+                9));
+        messages.add(new BulletinMessage.GetBulletin());
+        messages.add(new BulletinMessage.BulletinCopy(opaque));
         return messages;
     }
 
@@ -93,9 +104,18 @@ class MessageCodecTest {
 
     @Test
     void ipv4AddressMappedIntoIpv6IsRejected() {
-        String format = "06" + "0000000000000004" + "0000" + "%s" + "ffff" + "000000050000000600000007";
+        String format =
+                "06" + "0000000000000004" + "0000" + "%s" + "ffff" + "000000050000000400000006000000070000000800000009";
         assertThat(decodeHex(format.formatted("04c0000201")))
-                .isEqualTo(new PeerStatus(4, PeerStatus.Interest.NONE, PeerStatus.Reachability.NONE, ADDRESS, 5, 6, 7));
+                .isEqualTo(new PeerStatus(
+                        4,
+                        PeerStatus.Interest.NONE,
+                        PeerStatus.Reachability.NONE,
+                        ADDRESS,
+                        5,
+                        4,
+                        new SizeHistory(6, 7, 8),
+                        9));
         assertThatThrownBy(() -> decodeHex(format.formatted("10" + "00".repeat(10) + "ffffc0000201")))
                 .isInstanceOf(MalformedMessageException.class)
                 .hasMessageContaining("IPv4");

@@ -19,7 +19,9 @@ import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.identity.BulletinFile;
 import org.zinder.zircon.node.runtime.StatusReport;
 import org.zinder.zircon.node.transfer.FileHealth;
 import org.zinder.zircon.node.transfer.HealthSummary;
@@ -54,6 +56,14 @@ public final class ZirconClient {
         ApiRequest request = createGet("/v1/status");
         request.setReadTimeout(STATUS_TIMEOUT);
         return JsonMapper.shared().treeToValue(request.receiveJson(), StatusReport.class);
+    }
+
+    /** Throws {@link IllegalArgumentException} if the node finds {@code signedBulletin} forged or outdated. */
+    public void announceBulletin(Opaque signedBulletin) throws IOException {
+        ApiRequest request = new ApiRequest(endpoint, "POST", "/v1/bulletins");
+        request.sendBody(
+                new ByteArrayInputStream(BulletinFile.toText(signedBulletin).getBytes(UTF_8)));
+        request.receiveBody().close();
     }
 
     /** Posts {@code body} as JSON to an endpoint that has no method here. */

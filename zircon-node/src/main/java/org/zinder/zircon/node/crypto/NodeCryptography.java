@@ -78,6 +78,11 @@ public final class NodeCryptography implements Cryptography {
                 ADDRESS_DOMAIN, address.getAddress().getAddress(), Pack.shortToBigEndian((short) address.getPort()));
     }
 
+    @Override
+    public boolean verifyAuthoritySignature(byte[] message, byte[] signature) {
+        return credentials.getAuthorityKey().verify(message, signature);
+    }
+
     private static byte[] createStampMessage(ChunkKey key) {
         return Arrays.concatenate(STAMP_DOMAIN, key.toBytes());
     }

@@ -10,7 +10,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.node.http.server.HttpListener;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
 import org.zinder.zircon.node.transfer.FileService;
@@ -21,7 +23,10 @@ public final class ApiServer implements AutoCloseable {
 
     private final HttpListener listener;
 
-    private ApiServer(HttpListener listener) {
+    private final Router router;
+
+    private ApiServer(HttpListener listener, Router router) {
+        this.router = router;
         this.listener = listener;
     }
 
@@ -53,7 +58,7 @@ public final class ApiServer implements AutoCloseable {
         router.addRoute(PUT, "/v1/chunks", Access.FULL, chunks::putChunk);
         addPageRoutes(router, authenticator);
         addFileRoutes(router, authenticator, new FileService(network));
-        return new ApiServer(HttpListener.bind(address, router));
+        return new ApiServer(HttpListener.bind(address, router), router);
     }
 
     private static void addPageRoutes(Router router, Authenticator authenticator) {
@@ -82,6 +87,14 @@ public final class ApiServer implements AutoCloseable {
             tickets.revokeTickets();
             exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
         });
+    }
+
+    /**
+     * Adds {@code POST /v1/bulletins}. {@code announcer} returns whether its argument is now the node's newest bulletin,
+     * and throws {@link IllegalArgumentException} for an invalid one.
+     */
+    public void addBulletinRoute(Predicate<Opaque> announcer) {
+        router.addRoute(POST, "/v1/bulletins", Access.FULL, new BulletinEndpoint(announcer));
     }
 
     /** The bound address. */

@@ -4,8 +4,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Handler;
@@ -14,7 +14,7 @@ import org.zinder.zircon.node.http.server.Problem;
 /** Applies the browser policy and the access check, then calls the request's route. A GET route also serves HEAD. */
 final class Router implements Handler {
     private final Authenticator authenticator;
-    private final List<Route> routes = new ArrayList<>();
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
 
     @FunctionalInterface
     interface PrefixHandler {

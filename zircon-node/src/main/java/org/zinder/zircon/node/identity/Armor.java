@@ -17,13 +17,14 @@ import java.util.regex.Pattern;
 import org.zinder.zircon.core.model.Sha256;
 
 /**
- * The text form of an invite or an authority: a version, a payload and a checksum, in Base64 between two marker lines.
+ * The text form of an invite, an authority or a bulletin: a version, a payload and a checksum, in Base64 between two marker lines.
  * The reader ignores every character outside the Base64 alphabet, so line breaks, e-mail quoting and replaced dashes
  * change nothing, and the checksum catches all other damage.
  */
 enum Armor {
     INVITE(2),
-    AUTHORITY(1);
+    AUTHORITY(1),
+    BULLETIN(1);
 
     static final int MAX_TEXT_BYTES = 1 << 20;
 
@@ -77,7 +78,7 @@ enum Armor {
     /** Like {@link #decode}, with the name of {@code file} in every error. */
     <T> T read(Path file, Function<ByteBuffer, T> payloadReader) throws IOException {
         if (Files.isDirectory(file)) {
-            throw new InvalidIdentityException(file + ": expected an " + getNoun() + " file, got a directory");
+            throw new InvalidIdentityException(file + ": expected " + getNounWithArticle() + " file, got a directory");
         }
         try (InputStream input = Files.newInputStream(file)) {
             return decode(new String(input.readNBytes(MAX_TEXT_BYTES + 1), ISO_8859_1), payloadReader);
@@ -95,7 +96,7 @@ enum Armor {
         int beginIndex = compact.indexOf(beginMarker);
         if (beginIndex < 0) {
             throw new InvalidIdentityException(
-                    "this is not an " + getNoun() + ": the line " + formatMarker("BEGIN") + " is missing");
+                    "this is not " + getNounWithArticle() + ": the line " + formatMarker("BEGIN") + " is missing");
         }
         if (compact.lastIndexOf(beginMarker) != beginIndex) {
             throw new InvalidIdentityException("the text holds more than one " + getNoun() + "; keep exactly one");
@@ -134,6 +135,10 @@ enum Armor {
 
     private String getNoun() {
         return name().toLowerCase(Locale.ROOT);
+    }
+
+    private String getNounWithArticle() {
+        return (this == BULLETIN ? "a " : "an ") + getNoun();
     }
 
     private InvalidIdentityException createError(String predicate) {

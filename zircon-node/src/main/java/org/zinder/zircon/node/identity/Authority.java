@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
@@ -18,6 +21,7 @@ import org.zinder.zircon.core.model.Role;
 /** The offline holder of a network's keys, which mints invites. Safe for concurrent threads and processes. */
 public final class Authority {
     public static final String KEY_FILE_NAME = "authority.key";
+    public static final String BULLETIN_FILE_NAME = "bulletin";
     public static final int MAX_INVITES_PER_CALL = 100_000;
 
     private final NetworkParameters parameters;
@@ -90,6 +94,22 @@ public final class Authority {
                 .parallel()
                 .mapToObj(index -> mint(role, Color.ALL.get(Math.floorMod(index, Color.COUNT))))
                 .toList();
+    }
+
+    /**
+     * Signs the successor of the bulletin in {@code directory}, as {@code change} returns it, and keeps it there.
+     */
+    public SignedBulletin issueBulletin(Path directory, UnaryOperator<Bulletin> change) throws IOException {
+        Path file = directory.resolve(BULLETIN_FILE_NAME);
+        return new AuthorityDirectory(directory).callWithLock(() -> {
+            Bulletin previous = Files.exists(file)
+                    ? SignedBulletin.verify(BulletinFile.read(file), network.getAuthorityKey()::verify)
+                            .content()
+                    : Bulletin.INITIAL;
+            SignedBulletin signed = SignedBulletin.sign(change.apply(previous.createSuccessor()), signingKey::sign);
+            BulletinFile.write(file, signed.encoded());
+            return signed;
+        });
     }
 
     /** The seeds as they were entered, unresolved. */

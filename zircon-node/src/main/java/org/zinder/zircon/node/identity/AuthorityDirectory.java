@@ -51,6 +51,20 @@ final class AuthorityDirectory implements InviteCounter {
         }
     }
 
+    /** Reads and changes files of the directory. */
+    interface Change<T> {
+        T apply() throws IOException;
+    }
+
+    <T> T callWithLock(Change<T> change) throws IOException {
+        synchronized (PROCESS_LOCK) {
+            try (FileChannel channel = openLockFile()) {
+                channel.lock();
+                return change.apply();
+            }
+        }
+    }
+
     private FileChannel openLockFile() throws IOException {
         return PrivateFiles.openForWriting(directory.resolve(LOCK_FILE_NAME));
     }

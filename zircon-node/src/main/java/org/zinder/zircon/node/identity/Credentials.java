@@ -79,6 +79,10 @@ public final class Credentials {
         return network.getAdmissionSecret().clone();
     }
 
+    public VerifyingKey getAuthorityKey() {
+        return network.getAuthorityKey();
+    }
+
     public VerifyingKey getStampVerifyingKey() {
         return network.getStampKey();
     }

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,15 +13,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
 import org.zinder.zircon.node.identity.PrivateFiles;
+import org.zinder.zircon.node.identity.VerifyingKey;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Keeps the saved state in a JSON file. Saves that arrive during a write collapse into the latest one. */
 final class FileStateStore implements StateStore, AutoCloseable {
@@ -44,15 +50,32 @@ final class FileStateStore implements StateStore, AutoCloseable {
     /** A damaged file is not ignored: starting without it would replace the guards and disable the size test. */
     private static SavedState readState(Path file) throws IOException {
         try {
-            StoredState stored = JSON.readValue(Files.readAllBytes(file), StoredState.class);
-            if (stored == null) {
+            if (!(JSON.readTree(Files.readAllBytes(file)) instanceof ObjectNode fields)) {
                 throw new ConfigException("expected a JSON object");
             }
-            return stored.toSavedState();
+            // The first release wrote none of these fields.
+            fields.putIfAbsent("networkSizeMaximum", fields.get("networkSizePeak"));
+            fields.putIfAbsent("networkSizeEpoch", fields.numberNode(0));
+            fields.putIfAbsent("bulletin", fields.stringNode(""));
+            return JSON.treeToValue(fields, StoredState.class).toSavedState();
         } catch (JacksonException | IllegalArgumentException exception) {
-            throw new ConfigException(
-                    file + " is damaged; delete it, and the node will rejoin through the seeds", exception);
+            throw createDamageError(file, exception);
         }
+    }
+
+    /** Refuses a saved bulletin that {@code authorityKey} did not sign, like any other damage. */
+    void verifyBulletin(VerifyingKey authorityKey) {
+        if (initialState != null && initialState.bulletin() instanceof Opaque bulletin) {
+            try {
+                SignedBulletin.verify(bulletin, authorityKey::verify);
+            } catch (IllegalArgumentException exception) {
+                throw createDamageError(file, exception);
+            }
+        }
+    }
+
+    private static ConfigException createDamageError(Path file, RuntimeException cause) {
+        return new ConfigException(file + " is damaged; delete it, and the node will rejoin through the seeds", cause);
     }
 
     @Override
@@ -85,11 +108,23 @@ final class FileStateStore implements StateStore, AutoCloseable {
         }
     }
 
-    record StoredState(int color, int networkSizePeak, List<StoredContact> guards, List<StoredContact> knownPeers) {
+    record StoredState(
+            int color,
+            int networkSizeEpoch,
+            int networkSizePeak,
+            int networkSizeMaximum,
+            String bulletin,
+            List<StoredContact> guards,
+            List<StoredContact> knownPeers) {
         static StoredState from(SavedState state) {
             return new StoredState(
                     state.color().getIndex(),
-                    state.networkSizePeak(),
+                    state.sizeHistory().epoch(),
+                    state.sizeHistory().peak(),
+                    state.sizeHistory().maximum(),
+                    state.bulletin() instanceof Opaque signed
+                            ? Base64.getEncoder().encodeToString(signed.getBytes())
+                            : "",
                     state.guards().stream().map(StoredContact::from).toList(),
                     state.knownPeers().stream().map(StoredContact::from).toList());
         }
@@ -99,7 +134,11 @@ final class FileStateStore implements StateStore, AutoCloseable {
                     decodeColor(color),
                     guards.stream().map(StoredContact::toContact).toList(),
                     knownPeers.stream().map(StoredContact::toContact).toList(),
-                    requireNonNegative("networkSizePeak", networkSizePeak));
+                    new SizeHistory(
+                            requireNonNegative("networkSizeEpoch", networkSizeEpoch),
+                            requireNonNegative("networkSizePeak", networkSizePeak),
+                            requireNonNegative("networkSizeMaximum", networkSizeMaximum)),
+                    bulletin.isEmpty() ? null : Opaque.of(Base64.getDecoder().decode(bulletin)));
         }
     }
 

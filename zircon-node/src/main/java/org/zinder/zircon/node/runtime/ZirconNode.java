@@ -52,6 +52,7 @@ public final class ZirconNode implements AutoCloseable {
 
         FileStateStore stateStore =
                 resources.push(new FileStateStore(layout.getStateFile(), threads.getDiskExecutor()));
+        stateStore.verifyBulletin(invite.getCredentials().getAuthorityKey());
         ChunkStore chunkStore = role == Role.READER
                 ? new EmptyChunkStore(loop)
                 : resources.push(SqliteChunkStore.open(
@@ -82,10 +83,12 @@ public final class ZirconNode implements AutoCloseable {
 
         ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), directory.getApiToken()));
         resources.push(this::stopProtocol);
+
         loop.runAndWait(() -> {
             startNanos = loop.getNanoTime();
             protocol.start();
         });
+        apiServer.addBulletinRoute(bulletin -> loop.callAndWait(() -> protocol.announceBulletin(bulletin)));
         apiEndpoint = directory.publishEndpoint(apiServer.getAddress());
     }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.BulletinMessage;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
@@ -26,6 +27,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.core.wire.MessageCodec;
@@ -53,7 +55,15 @@ class MessageFuzzTest implements FuzzTarget {
                         new Message.TunnelFrame(9, true, Opaque.of(new byte[88])),
                         new StorageNotice.Range(5),
                         new PeerStatus(
-                                4, PeerStatus.Interest.ROUTING, PeerStatus.Reachability.DIRECT, address, 5, 6, 7))
+                                4,
+                                PeerStatus.Interest.ROUTING,
+                                PeerStatus.Reachability.DIRECT,
+                                address,
+                                5,
+                                4,
+                                new SizeHistory(6, 7, 8),
+                                9),
+                        new BulletinMessage.BulletinCopy(Opaque.of(new byte[80])))
                 .map(MessageCodec::encode)
                 .toList();
     }

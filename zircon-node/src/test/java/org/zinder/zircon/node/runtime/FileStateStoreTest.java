@@ -16,6 +16,8 @@ import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
 
@@ -31,18 +33,21 @@ class FileStateStoreTest {
         FileStateStore store =
                 new FileStateStore(Path.of("src/test/resources/data-directory-v1/state.json"), Runnable::run);
 
-        assertThat(store.load()).isEqualTo(new SavedState(Color.BLUE, List.of(GUARD), List.of(), 40_000));
+        assertThat(store.load())
+                .isEqualTo(new SavedState(Color.BLUE, List.of(GUARD), List.of(), SizeHistory.of(0, 40_000), null));
     }
 
     @Test
     void savesCollapseAndCloseWritesTheLatest() throws IOException {
         Path file = directory.resolve("state.json");
         Contact ipv6Peer = new Contact(new NodeId(1, 2), Color.RED, Addresses.parse("[::1]:9"), 5, true);
-        SavedState latest = new SavedState(Color.BLUE, List.of(GUARD), List.of(ipv6Peer), 17);
+        SavedState latest = new SavedState(
+                Color.BLUE, List.of(GUARD), List.of(ipv6Peer), new SizeHistory(3, 17, 20), Opaque.of(new byte[] {1, 2
+                }));
         List<Runnable> queuedWrites = new ArrayList<>();
         try (FileStateStore store = new FileStateStore(file, queuedWrites::add)) {
             assertThat(store.load()).isNull();
-            store.save(new SavedState(Color.BLUE, List.of(), List.of(), 16));
+            store.save(new SavedState(Color.BLUE, List.of(), List.of(), SizeHistory.of(0, 16), null));
             store.save(latest);
         }
 

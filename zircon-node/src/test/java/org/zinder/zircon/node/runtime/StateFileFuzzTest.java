@@ -29,7 +29,7 @@ class StateFileFuzzTest implements FuzzTarget {
         Files.write(file, input);
         try (FileStateStore store = new FileStateStore(file, Runnable::run)) {
             StateStore.SavedState state = store.load();
-            assertThat(state.networkSizePeak()).isNotNegative();
+            assertThat(state.sizeHistory().peak()).isNotNegative();
             // Saved contacts are sent to peers, which close the link after a malformed one.
             Stream.concat(state.guards().stream(), state.knownPeers().stream()).forEach(contact -> {
                 Message message = new Message.Response(1, new Answer.Contacts(List.of(contact)));

@@ -73,6 +73,11 @@ record TappedCryptography(Cryptography delegate, Supplier<Interceptor> intercept
         return delegate.verifyStamp(key, stamp);
     }
 
+    @Override
+    public boolean verifyAuthoritySignature(byte[] message, byte[] signature) {
+        return delegate.verifyAuthoritySignature(message, signature);
+    }
+
     private TunnelCipher wrapCipher(TunnelCipher cipher, boolean atExit) {
         return new TunnelCipher() {
             @Override

@@ -2,9 +2,12 @@ package org.zinder.zircon.testbed.simulation;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -13,6 +16,7 @@ import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.node.crypto.NodeCryptography;
 
@@ -31,6 +35,12 @@ public final class SimulatedCryptography implements Cryptography {
     /** Stamps {@code chunk} as a publisher would, for preloading stores. */
     public static StampedChunk stampChunk(Chunk chunk) {
         return new StampedChunk(chunk, new Stamp(chunk.getKey()));
+    }
+
+    /** Signs {@code bulletin} as the authority would. */
+    public static Opaque signBulletin(Bulletin bulletin) {
+        return SignedBulletin.sign(bulletin, SimulatedCryptography::signAsAuthority)
+                .encoded();
     }
 
     /** The plaintext of a tunnel frame, for observers. Returns null if no cipher sealed {@code sealed}. */
@@ -125,6 +135,16 @@ public final class SimulatedCryptography implements Cryptography {
     @Override
     public boolean verifyStamp(ChunkKey key, Opaque stamp) {
         return stamp instanceof Stamp validStamp && validStamp.key().equals(key);
+    }
+
+    @Override
+    public boolean verifyAuthoritySignature(byte[] message, byte[] signature) {
+        return Arrays.equals(signature, signAsAuthority(message));
+    }
+
+    /** A digest stands for the signature, so that no change of a signed message goes unnoticed. */
+    private static byte[] signAsAuthority(byte[] message) {
+        return Arrays.copyOf(Sha256.computeDigest(message), SignedBulletin.SIGNATURE_SIZE_BYTES);
     }
 
     private interface Token extends Opaque {

@@ -36,6 +36,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.testbed.audit.MaliciousMember.Behavior;
 import org.zinder.zircon.testbed.audit.MaliciousMember.Position;
@@ -196,7 +197,8 @@ class MaliciousMemberTest {
                     status.observedAddress(),
                     status.uplinkBytesPerSecond(),
                     size,
-                    size);
+                    SizeHistory.of(0, size),
+                    status.bulletinSequence());
         }
         return message;
     }

@@ -25,6 +25,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
@@ -73,7 +74,8 @@ final class MessageGenerator {
                         drawAddress(),
                         drawCount(),
                         drawCount(),
-                        drawCount());
+                        SizeHistory.of(0, drawCount()),
+                        0);
             default -> new Message.Request(id, drawQuery());
         };
     }

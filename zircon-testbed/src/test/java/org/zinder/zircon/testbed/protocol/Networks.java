@@ -14,6 +14,7 @@ import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -65,7 +66,14 @@ final class Networks {
     /** Dials {@code target} from a host that runs no protocol, and sends the status that must precede any request. */
     static void openPrivateLink(Host host, SimulatedNode target, Link.Listener listener, Consumer<Link> onOpen) {
         PeerStatus status = new PeerStatus(
-                1, PeerStatus.Interest.PRIVATE, PeerStatus.Reachability.NONE, target.getAddress(), 1, 0, 0);
+                1,
+                PeerStatus.Interest.PRIVATE,
+                PeerStatus.Reachability.NONE,
+                target.getAddress(),
+                1,
+                0,
+                SizeHistory.UNKNOWN,
+                0);
         host.transport().dial(target.getAddress(), link -> {
             link.setListener(listener);
             link.send(status, TrafficClass.CONTROL);

@@ -195,5 +195,10 @@ class LyingNeighborTest {
         public boolean verifyStamp(ChunkKey key, Opaque stamp) {
             return delegate.verifyStamp(key, stamp);
         }
+
+        @Override
+        public boolean verifyAuthoritySignature(byte[] message, byte[] signature) {
+            return delegate.verifyAuthoritySignature(message, signature);
+        }
     }
 }

@@ -15,6 +15,8 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 final class FaultSchedule {
     private static final int MAX_START_MINUTE = 10;
     private static final int CROWD_SECONDS = 600;
+    private static final int DAY_SECONDS = 86_400;
+    private static final int DAILY_CYCLE_STEP_SECONDS = 60;
     private static final double CROWD_REQUEST_COUNT = 60_000;
 
     private final SimulatedNetwork network;
@@ -24,6 +26,7 @@ final class FaultSchedule {
     private final SplittableRandom random;
     private final long durationSeconds;
     private final long startSecond;
+    private final LongPartition longPartition;
     private long destroyedCount;
 
     FaultSchedule(SimulatedNetwork network, Population population, Workload workload, SimulationOptions options) {
@@ -34,13 +37,16 @@ final class FaultSchedule {
         this.random = network.getRandom().split();
         this.durationSeconds = options.duration().toSeconds();
         this.startSecond = 60 * Math.min(MAX_START_MINUTE, options.duration().toMinutes() / 4);
+        this.longPartition = new LongPartition(network, options.scenario().fault, durationSeconds - startSecond);
     }
 
     /** The minute at whose start a fifth crashes or is cut off at once, or null. */
     @Nullable
     Integer getFaultMinute() {
         Scenario.Fault fault = options.scenario().fault;
-        return fault == Scenario.Fault.NONE || fault == Scenario.Fault.CRASH_GRADUALLY
+        return fault == Scenario.Fault.NONE
+                        || fault == Scenario.Fault.CRASH_GRADUALLY
+                        || fault == Scenario.Fault.DAILY_CYCLE
                 ? null
                 : (int) (getFaultSecond() / 60);
     }
@@ -55,6 +61,13 @@ final class FaultSchedule {
             for (; destroyedCount < options.nodeCount() / 5 * (second + 1) / durationSeconds; destroyedCount++) {
                 population.destroyNode(population.drawReader(random));
             }
+        } else if (options.scenario().fault == Scenario.Fault.DAILY_CYCLE) {
+            double onlineShare = 0.75 + 0.25 * StrictMath.cos(2 * Math.PI * second / DAY_SECONDS);
+            if (second % DAILY_CYCLE_STEP_SECONDS == 0) {
+                population.approachOnlineCount((int) Math.round(onlineShare * options.nodeCount()));
+            }
+        } else if (options.scenario().fault.isLongPartition()) {
+            longPartition.applyAt(second - startSecond);
         } else if (second == getFaultSecond()) {
             applyFault();
         } else if (second == (startSecond + 2 * durationSeconds) / 3) {
@@ -74,7 +87,7 @@ final class FaultSchedule {
             case PARTITION_BY_SITE -> network.partition(drawFifth(true), PartitionDirection.BOTH);
             case PARTITION_RANDOM -> network.partition(drawFifth(false), PartitionDirection.BOTH);
             case PARTITION_ONE_WAY -> network.partition(drawFifth(true), PartitionDirection.INBOUND);
-            case NONE, CRASH_GRADUALLY -> {}
+            case NONE, CRASH_GRADUALLY, PARTITION_LONG, PARTITION_GRADUAL, PARTITION_SHRINKING, DAILY_CYCLE -> {}
         }
     }
 

@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.simulation.scenario;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -46,6 +48,7 @@ final class Population {
     private final List<ArchiveChunkStore> stores = new ArrayList<>();
     private final Queue<Transition> transitions =
             new PriorityQueue<>(Comparator.comparingDouble(Transition::timeSeconds));
+    private final Queue<SimulatedNode> suspendedNodes = new ArrayDeque<>();
     private int onlineCount;
 
     Population(SimulatedNetwork network, SimulationOptions options) {
@@ -73,7 +76,8 @@ final class Population {
                 (int) initialNodes.stream().filter(Population::canJoinRing).count();
         for (SimulatedNode node : network.getNodes()) {
             node.getStateStore()
-                    .save(new StateStore.SavedState(node.getMember().color(), List.of(), List.of(), ringSize));
+                    .save(new StateStore.SavedState(
+                            node.getMember().color(), List.of(), List.of(), SizeHistory.of(0, ringSize), null));
         }
     }
 
@@ -116,6 +120,29 @@ final class Population {
         node.crash();
         node.wipeDisk();
         onlineCount--;
+    }
+
+    /** Stops random nodes other than seeds, or starts those and then absent ones, until {@code targetCount} nodes are online. */
+    void approachOnlineCount(int targetCount) {
+        while (onlineCount > Math.max(targetCount, seedCount)) {
+            List<SimulatedNode> running = network.getRunningNodes();
+            SimulatedNode node = running.get(random.nextInt(running.size()));
+            if (node.getIndex() >= seedCount) {
+                node.crash();
+                onlineCount--;
+                transitions.removeIf(transition -> transition.node.equals(node));
+                suspendedNodes.add(node);
+            }
+        }
+        while (onlineCount < targetCount && !suspendedNodes.isEmpty()) {
+            startSession(suspendedNodes.remove());
+        }
+        List<Transition> earlyArrivals = transitions.stream()
+                .filter(Transition::arrival)
+                .limit(Math.max(0, targetCount - onlineCount))
+                .toList();
+        transitions.removeAll(earlyArrivals);
+        earlyArrivals.forEach(arrival -> startSession(arrival.node));
     }
 
     int getOnlineCount() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -24,6 +25,11 @@ final class ReplicaCensus {
     /** The number of keys that, at any count so far, had no copy on an online node on either side of a partition. */
     int getLostKeyCount() {
         return lostIndices.cardinality();
+    }
+
+    /** Counts {@code key} as lost, whatever the disks hold. */
+    void markLost(ChunkKey key) {
+        lostIndices.set(Archive.getIndex(key));
     }
 
     /** Counts the copies on the main side. */

@@ -11,6 +11,10 @@ public enum Scenario {
     PARTITION(Fault.PARTITION_BY_SITE, null),
     PARTITION_RANDOM(Fault.PARTITION_RANDOM, null),
     PARTITION_ONE_WAY(Fault.PARTITION_ONE_WAY, null),
+    PARTITION_LONG(Fault.PARTITION_LONG, null),
+    PARTITION_GRADUAL(Fault.PARTITION_GRADUAL, null),
+    PARTITION_SHRINKING(Fault.PARTITION_SHRINKING, null),
+    DAY_NIGHT(Fault.DAILY_CYCLE, null),
     FLASH_CROWD(Fault.NONE, RequestKind.HOT_DOCUMENT),
     FLASH_CROWD_FIFTH(Fault.CRASH_AT_ONCE, RequestKind.HOT_DOCUMENT),
     HOT_CHUNK(Fault.NONE, RequestKind.HOT_CHUNK),
@@ -37,6 +41,18 @@ public enum Scenario {
         CRASH_GRADUALLY,
         PARTITION_BY_SITE,
         PARTITION_RANDOM,
-        PARTITION_ONE_WAY
+        PARTITION_ONE_WAY,
+        /** The fifth includes the nodes that return or arrive later. */
+        PARTITION_LONG,
+        /** The same, but the fifth leaves the others one node at a time. */
+        PARTITION_GRADUAL,
+        /** The same, but the others leave the fifth, which therefore sees a gradual decline. */
+        PARTITION_SHRINKING,
+        /** Half as many nodes are online at night as by day. */
+        DAILY_CYCLE;
+
+        boolean isLongPartition() {
+            return this == PARTITION_LONG || this == PARTITION_GRADUAL || this == PARTITION_SHRINKING;
+        }
     }
 }

@@ -1,7 +1,9 @@
 package org.zinder.zircon.testbed.simulation.scenario;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.report.ReportText;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
@@ -67,7 +69,13 @@ public final class Simulation implements AutoCloseable {
         Workload workload = new Workload(network, population, archive, options);
         FaultSchedule faults = new FaultSchedule(network, population, workload, options);
         Integer faultMinute = faults.getFaultMinute();
-        Recorder recorder = new Recorder(network, population, new ReplicaCensus(network, archive), options);
+        ReplicaCensus census = new ReplicaCensus(network, archive);
+        Recorder recorder = new Recorder(network, population, census, options);
+        FinalReadBack readBack = new FinalReadBack();
+        Consumer<UserRequest> resultConsumer = request -> {
+            recorder.addRequest(request);
+            readBack.addRequest(request);
+        };
         for (long second = 0; second < options.duration().toSeconds(); second++) {
             population.applyChurn();
             faults.applyEvents(second);
@@ -76,7 +84,7 @@ public final class Simulation implements AutoCloseable {
             }
             workload.scheduleSecond();
             network.runFor(STEP);
-            workload.collectResults(recorder::addRequest);
+            workload.collectResults(resultConsumer);
             if (second % 60 == 59) {
                 progressListener.accept(ReportText.formatProgress(recorder.endMinute()));
             }
@@ -86,7 +94,13 @@ public final class Simulation implements AutoCloseable {
         while (workload.hasPendingRequests()) {
             population.applyChurn();
             network.runFor(STEP);
-            workload.collectResults(recorder::addRequest);
+            workload.collectResults(resultConsumer);
+        }
+        if (options.scenario().fault.isLongPartition()) {
+            List<ChunkKey> unreadableKeys = readBack.findUnreadableKeys(network, population);
+            unreadableKeys.forEach(census::markLost);
+            progressListener.accept(unreadableKeys.size() + " of " + readBack.getAcknowledgedCount()
+                    + " acknowledged chunks are unreadable after the heal");
         }
         return recorder.createReport(faultMinute);
     }

@@ -1,0 +1,12 @@
+package org.zinder.zircon.core.message;
+
+import org.zinder.zircon.core.model.Opaque;
+
+/** Spreads the authority's bulletin. {@link PeerStatus#bulletinSequence} tells which peer has a newer one. */
+public sealed interface BulletinMessage extends Message {
+    /** Asks for a {@link BulletinCopy}. */
+    record GetBulletin() implements BulletinMessage {}
+
+    /** The sender's newest bulletin, with the authority's signature. */
+    record BulletinCopy(Opaque signedBulletin) implements BulletinMessage {}
+}

@@ -1,0 +1,124 @@
+package org.zinder.zircon.testbed.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.simulation.SimulatedCryptography.signBulletin;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.message.BulletinMessage;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+class BulletinTest {
+    private static final Duration SPREAD_TIMEOUT = Duration.ofMinutes(1);
+
+    @Test
+    void revokedMembersLoseTheirLinksAndLearnWhy() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 48)) {
+            SimulatedNode offline = network.getNodes().get(21);
+            List<SimulatedNode> revoked = List.of(network.getNodes().get(20), offline, network.addNode(Role.READER));
+            network.runUntilReady(Networks.JOIN_TIMEOUT);
+            offline.crash();
+            Bulletin bulletin = Bulletin.INITIAL.createSuccessor();
+            for (SimulatedNode node : revoked) {
+                bulletin = bulletin.withRevocation(node.getMember().id());
+            }
+
+            network.getNodes().get(30).getProtocolNode().announceBulletin(signBulletin(bulletin));
+            network.runFor(SPREAD_TIMEOUT);
+            offline.start();
+            assertRefused(network, revoked);
+
+            network.getNodes().forEach(SimulatedNode::restart);
+            assertRefused(network, revoked);
+            assertThat(revoked).allMatch(node -> getSequence(node) == 1);
+            assertThat(Networks.saveChunks(network, network.getNodes().get(30), 5))
+                    .hasSize(5);
+        }
+    }
+
+    @Test
+    void forgedAndReplayedBulletinsChangeNothing() {
+        try (SimulatedNetwork network = Networks.startNetwork(2, NetworkProfile.REFERENCE, 24)) {
+            SimulatedNode receiver = network.getNodes().getFirst();
+            Bulletin first = Bulletin.INITIAL.createSuccessor().withNodeCount(10_000);
+            Bulletin second = first.createSuccessor().withNodeCount(24);
+            assertThat(receiver.getProtocolNode().announceBulletin(signBulletin(second)))
+                    .isTrue();
+            byte[] forged = signBulletin(first).getBytes().clone();
+            forged[0] = 1;
+            List<SimulatedNode> members = network.getRunningNodes();
+
+            assertThat(sendAndAwaitClose(network, receiver, signBulletin(first)))
+                    .isFalse();
+            assertThat(sendAndAwaitClose(network, receiver, Opaque.of(forged))).isTrue();
+
+            assertThat(members)
+                    .allMatch(node ->
+                            getSequence(node) == 2 && Networks.getStatus(node).networkIntact());
+            assertThat(receiver.getProtocolNode().announceBulletin(signBulletin(first)))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void readerCanAnnounceAndEachNodeDownloadsAboutOneCopy() {
+        try (SimulatedNetwork network = Networks.startNetwork(3, NetworkProfile.REFERENCE, 48)) {
+            SimulatedNode reader = network.addNode(Role.READER);
+            network.runUntilReady(Networks.JOIN_TIMEOUT);
+
+            reader.getProtocolNode().announceBulletin(signBulletin(Bulletin.INITIAL.createSuccessor()));
+            network.runFor(SPREAD_TIMEOUT);
+
+            assertThat(network.getNodes()).allMatch(node -> getSequence(node) == 1);
+            assertThat(network.drainStatistics().getMessageCountByType().get("BulletinCopy"))
+                    .isBetween(48L, 60L);
+        }
+    }
+
+    /** For a minute, the others send nothing but the bulletin to {@code revoked}. */
+    private static void assertRefused(SimulatedNetwork network, List<SimulatedNode> revoked) {
+        List<Message> received = new ArrayList<>();
+        network.setObserver((sender, receiver, message) -> {
+            if (revoked.contains(receiver) && !revoked.contains(sender)) {
+                received.add(message);
+            }
+        });
+        network.runFor(SPREAD_TIMEOUT);
+        assertThat(received).isNotEmpty().hasOnlyElementsOfType(BulletinMessage.BulletinCopy.class);
+    }
+
+    /** Sends {@code bulletin} from a new member, and returns whether {@code receiver} closed the link. */
+    private static boolean sendAndAwaitClose(SimulatedNetwork network, SimulatedNode receiver, Opaque bulletin) {
+        AtomicBoolean closed = new AtomicBoolean();
+        Link.Listener listener = new Link.Listener() {
+            @Override
+            public void onMessage(Message message) {}
+
+            @Override
+            public void onClosed() {
+                closed.set(true);
+            }
+        };
+        Networks.openPrivateLink(
+                network.createNode(Role.VOLUNTEER).startHost(),
+                receiver,
+                listener,
+                link -> link.send(new BulletinMessage.BulletinCopy(bulletin), TrafficClass.CONTROL));
+        return network.runUntil(closed::get, SPREAD_TIMEOUT);
+    }
+
+    private static int getSequence(SimulatedNode node) {
+        return node.getProtocolNode().getBulletin().sequence();
+    }
+}

@@ -1,0 +1,96 @@
+package org.zinder.zircon.testbed.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
+import org.zinder.zircon.testbed.audit.HostTap;
+import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** The majority crashes instead of being cut off, which looks the same to the rest and is cheaper to simulate. */
+class LongPartitionTest {
+    @Test
+    void minorityWithJoinsRestartsAndALiarNeverBecomesAuthoritative() {
+        try (Archive archive = new Archive(1, 80)) {
+            SimulatedNetwork network = archive.network;
+            archive.preloadChunks(200);
+            network.getNodes().subList(24, 80).forEach(SimulatedNode::crash);
+            SimulatedNode lyingSeed = network.getNodes().getFirst();
+            lyingSeed.setHostWrapper(host -> HostTap.wrapHost(host, new SmallNetworkClaim()));
+            lyingSeed.restart();
+
+            for (int hour = 0; hour < 14; hour++) {
+                network.getNodes().get(SimulatedNetwork.SEED_COUNT + hour).crash();
+                network.addNode(Role.PUBLISHER);
+                archive.drawNode().restart();
+                network.runFor(Duration.ofHours(1));
+            }
+
+            assertThat(archive.fetchSavedChunks(network.getRunningNodes(), 20)).doesNotContain(FetchResult.NOT_FOUND);
+            assertThat(archive.insertChunk(archive.drawNode())).isFalse();
+            assertThat(network.getRunningNodes()).noneMatch(LongPartitionTest::passesSizeTest);
+        }
+    }
+
+    @Test
+    void bulletinRestoresInsertsAfterAPermanentLossOfFourFifths() {
+        try (Archive archive = new Archive(2, 200)) {
+            SimulatedNetwork network = archive.network;
+            network.getNodes().subList(40, 200).forEach(SimulatedNode::crash);
+            network.runFor(Duration.ofMinutes(5));
+            assertThat(archive.insertChunk(archive.drawNode())).isFalse();
+
+            Bulletin bulletin = Bulletin.INITIAL.createSuccessor().withNodeCount(40);
+            archive.drawNode().getProtocolNode().announceBulletin(SimulatedCryptography.signBulletin(bulletin));
+            network.runFor(Duration.ofSeconds(30));
+            assertThat(archive.drawNodes(10)).allMatch(archive::insertChunk);
+
+            network.getRunningNodes().forEach(SimulatedNode::restart);
+            network.getNodes().getLast().start();
+            network.addNode(Role.PUBLISHER);
+            network.runUntilReady(Duration.ofMinutes(2));
+            assertThat(network.getRunningNodes())
+                    .allMatch(node -> node.getProtocolNode().getBulletin().equals(bulletin))
+                    .allMatch(archive::insertChunk);
+
+            network.partition(archive.drawNodes(16), PartitionDirection.BOTH);
+            network.runFor(Duration.ofMinutes(1));
+            assertThat(network.getRunningNodes())
+                    .filteredOn(network::isCutOff)
+                    .noneMatch(LongPartitionTest::passesSizeTest);
+        }
+    }
+
+    private static boolean passesSizeTest(SimulatedNode node) {
+        return node.getProtocolNode().getStatus().networkIntact();
+    }
+
+    /** Claims that a bulletin has made the network as small as the minority. */
+    private static final class SmallNetworkClaim implements Interceptor {
+        @Override
+        public Message onSend(Link link, Message message) {
+            return message instanceof PeerStatus status
+                    ? new PeerStatus(
+                            status.incarnation(),
+                            status.interest(),
+                            status.reachability(),
+                            status.observedAddress(),
+                            status.uplinkBytesPerSecond(),
+                            Integer.MAX_VALUE,
+                            SizeHistory.of(9, 20),
+                            9)
+                    : message;
+        }
+    }
+}
