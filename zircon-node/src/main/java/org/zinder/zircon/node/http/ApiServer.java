@@ -87,6 +87,12 @@ public final class ApiServer implements AutoCloseable {
             tickets.revokeTickets();
             exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
         });
+        router.addRoute(POST, "/v1/sign-outs", Access.PUBLIC, exchange -> {
+            if (authenticator.revokeSession(exchange)) {
+                tickets.revokeTickets();
+            }
+            exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
+        });
     }
 
     /**

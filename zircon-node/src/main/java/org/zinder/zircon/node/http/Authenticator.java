@@ -23,9 +23,8 @@ final class Authenticator {
     private static final Duration SESSION_IDLE_TIMEOUT = Duration.ofHours(12);
 
     private final byte[] apiToken;
-    private final TokenTable<SignInRequest> codes = new TokenTable<>(MAX_CODE_COUNT, CODE_TIMEOUT, System::nanoTime);
-    private final TokenTable<Access> sessions =
-            new TokenTable<>(MAX_SESSION_COUNT, SESSION_IDLE_TIMEOUT, System::nanoTime);
+    private final TokenTable<SignInRequest> codes = new TokenTable<>(MAX_CODE_COUNT, CODE_TIMEOUT);
+    private final TokenTable<Session> sessions = new TokenTable<>(MAX_SESSION_COUNT, SESSION_IDLE_TIMEOUT);
 
     /** The page opens {@code link} after signing in. It travels with the code so that it appears in no URL. */
     record SignInRequest(@Nullable String link) {}
@@ -34,7 +33,13 @@ final class Authenticator {
 
     record SessionRequest(@Nullable String code) {}
 
-    record SessionResponse(String token, @Nullable String link) {}
+    record SessionResponse(
+            String token, String revocationToken, @Nullable String link) {}
+
+    record SignOutRequest(@Nullable String revocationToken) {}
+
+    /** {@code revocationToken} can only end the session, so a signed-out browser may keep it until the node answers. */
+    private record Session(String revocationToken) {}
 
     Authenticator(String apiToken) {
         if (apiToken.isBlank()) {
@@ -48,14 +53,13 @@ final class Authenticator {
         if (required == Access.PUBLIC || MessageDigest.isEqual(token.getBytes(UTF_8), apiToken)) {
             return;
         }
-        Access granted = sessions.useToken(token);
-        if (granted == null) {
+        if (sessions.useToken(token) == null) {
             exchange.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
             throw new Problem(
                     HttpResponseStatus.UNAUTHORIZED,
                     "send 'Authorization: Bearer' with the token in the node's api-token file");
         }
-        if (granted.compareTo(required) < 0) {
+        if (required == Access.FULL) {
             throw Problem.forbidden("a browser session may only read");
         }
     }
@@ -67,15 +71,29 @@ final class Authenticator {
         exchange.sendJson(HttpResponseStatus.CREATED, new SignInResponse(url));
     }
 
-    /** {@code POST /v1/sessions}. */
+    /** {@code POST /v1/sessions}. A browser that is signed in keeps its session, so that it never has two. */
     void createSession(Exchange exchange) throws IOException {
         String code = exchange.readJson(SessionRequest.class).code();
         SignInRequest signIn = code == null ? null : codes.removeToken(code);
         if (signIn == null) {
             throw Problem.forbidden("this sign-in address has expired or was already used");
         }
-        var session = new SessionResponse(sessions.issueToken(Access.READ), signIn.link());
-        exchange.sendJson(HttpResponseStatus.CREATED, session);
+        String token = getBearerToken(exchange);
+        Session session = sessions.useToken(token);
+        if (session == null) {
+            session = new Session(TokenTable.generateToken());
+            token = sessions.issueToken(session);
+        }
+        exchange.sendJson(
+                HttpResponseStatus.CREATED, new SessionResponse(token, session.revocationToken(), signIn.link()));
+    }
+
+    /** Ends the session that the request's {@link SignOutRequest} names, and returns whether it existed. */
+    boolean revokeSession(Exchange exchange) throws IOException {
+        String revocationToken = exchange.readJson(SignOutRequest.class).revocationToken();
+        return revocationToken != null
+                && sessions.removeMatchingTokens(session -> MessageDigest.isEqual(
+                        session.revocationToken().getBytes(UTF_8), revocationToken.getBytes(UTF_8)));
     }
 
     void deleteSession(Exchange exchange) {

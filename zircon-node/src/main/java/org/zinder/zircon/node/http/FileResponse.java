@@ -11,7 +11,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.util.HexFormat;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Sha256;
@@ -26,11 +26,12 @@ final class FileResponse {
     private final Exchange exchange;
     private final Publication publication;
     private final Resource resource;
-    private final LongConsumer onBytesSent;
+    private final Consumer<RangeSelection.Part> onBytesSent;
     private final String entityTag;
     private final long sizeBytes;
 
-    FileResponse(Exchange exchange, Publication publication, Resource resource, LongConsumer onBytesSent) {
+    FileResponse(
+            Exchange exchange, Publication publication, Resource resource, Consumer<RangeSelection.Part> onBytesSent) {
         this.exchange = exchange;
         this.publication = publication;
         this.resource = resource;
@@ -90,9 +91,10 @@ final class FileResponse {
             // Read before the headers, so that an unavailable file gets 404 or 503 and not an aborted 200.
             int count = content.read(buffer);
             OutputStream body = exchange.startResponse(status, headers, lengthBytes);
-            for (; count >= 0; count = content.read(buffer)) {
+            for (long position = offset; count >= 0; count = content.read(buffer)) {
                 body.write(buffer, 0, count);
-                onBytesSent.accept(count);
+                onBytesSent.accept(new RangeSelection.Part(position, count));
+                position += count;
             }
         }
     }

@@ -33,19 +33,15 @@ final class TicketEndpoints {
     private static final Duration PUBLICATION_IDLE_TIMEOUT = Duration.ofSeconds(10);
 
     private final FileService files;
-    private final TokenTable<Ticket> tickets = new TokenTable<>(MAX_TICKET_COUNT, IDLE_TIMEOUT, System::nanoTime);
+    private final TokenTable<Ticket> tickets = new TokenTable<>(MAX_TICKET_COUNT, IDLE_TIMEOUT);
     private final Semaphore openPublications = new Semaphore(MAX_OPEN_PUBLICATION_COUNT);
 
     private record Ticket(
             Resource resource,
             AtomicLong sentBytes,
+            ByteCoverage coverage,
             AtomicBoolean recentlyUsed,
-            AtomicReference<@Nullable String> error) {
-        void addSentBytes(long count) {
-            sentBytes.addAndGet(count);
-            recentlyUsed.set(true);
-        }
-    }
+            AtomicReference<@Nullable String> error) {}
 
     /** {@code link} is pasted text, and {@code path} is relative to any path in it. */
     record TicketRequest(@Nullable String link, @Nullable String path) {}
@@ -62,8 +58,14 @@ final class TicketEndpoints {
             String mediaType,
             long sizeBytes) {}
 
-    /** {@code error} says why the latest read failed, which an aborted response cannot. */
-    record ProgressResponse(long sentBytes, @Nullable String error) {}
+    /**
+     * The progress of a ticket.
+     *
+     * @param distinctBytes counts each byte of the ticket's own file once, although a player reads some repeatedly
+     * @param error why the latest read failed, which an aborted response cannot say
+     */
+    record ProgressResponse(
+            long sentBytes, long distinctBytes, @Nullable String error) {}
 
     TicketEndpoints(FileService files) {
         this.files = files;
@@ -77,7 +79,8 @@ final class TicketEndpoints {
                 Objects.requireNonNullElse(request.path(), ""));
         try (Publication publication = files.open(target.link())) {
             Resource resource = Resource.resolveTarget(publication, PathResolver.resolvePath(publication, target));
-            Ticket ticket = new Ticket(resource, new AtomicLong(), new AtomicBoolean(), new AtomicReference<>());
+            Ticket ticket = new Ticket(
+                    resource, new AtomicLong(), new ByteCoverage(), new AtomicBoolean(), new AtomicReference<>());
             keepPublicationOpen(ticket);
             exchange.sendJson(HttpResponseStatus.CREATED, createResponse(tickets.issueToken(ticket), resource));
         }
@@ -88,7 +91,10 @@ final class TicketEndpoints {
         Ticket ticket = useTicket(token);
         exchange.sendJson(
                 HttpResponseStatus.OK,
-                new ProgressResponse(ticket.sentBytes().get(), ticket.error().get()));
+                new ProgressResponse(
+                        ticket.sentBytes().get(),
+                        ticket.coverage().getByteCount(),
+                        ticket.error().get()));
     }
 
     /** {@code GET /t/{ticket}[/path]}. */
@@ -105,11 +111,20 @@ final class TicketEndpoints {
             if (resource.directory()) {
                 FileEndpoints.sendListing(exchange, publication, resource);
             } else {
-                new FileResponse(exchange, publication, resource, ticket::addSentBytes).send();
+                new FileResponse(exchange, publication, resource, range -> recordSentRange(parts[0], range)).send();
             }
         } catch (TransferException e) {
             ticket.error().set(e.getMessage());
             throw e;
+        }
+    }
+
+    /** Throws if the ticket was revoked, which aborts the running response. */
+    private void recordSentRange(String token, RangeSelection.Part range) {
+        Ticket ticket = useTicket(token);
+        ticket.sentBytes().addAndGet(range.lengthBytes());
+        if (!ticket.resource().directory()) {
+            ticket.coverage().addRange(range.offset(), range.lengthBytes());
         }
     }
 

@@ -2,10 +2,11 @@ package org.zinder.zircon.node.http;
 
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Random tokens that stand for values, in memory only. A full table drops its least recently used token. */
@@ -15,15 +16,25 @@ final class TokenTable<V> {
 
     private final int maxSize;
     private final Duration idleTimeout;
-    private final LongSupplier nanoClock;
+    private final SuspendAwareClock clock;
     private final SequencedMap<String, Entry<V>> entries = new LinkedHashMap<>();
 
     private record Entry<V>(V value, long lastUseNanos) {}
 
-    TokenTable(int maxSize, Duration idleTimeout, LongSupplier nanoClock) {
+    TokenTable(int maxSize, Duration idleTimeout) {
+        this(maxSize, idleTimeout, new SuspendAwareClock(System::nanoTime, InstantSource.system()));
+    }
+
+    TokenTable(int maxSize, Duration idleTimeout, SuspendAwareClock clock) {
         this.maxSize = maxSize;
         this.idleTimeout = idleTimeout;
-        this.nanoClock = nanoClock;
+        this.clock = clock;
+    }
+
+    static String generateToken() {
+        byte[] bytes = new byte[TOKEN_BYTES];
+        RANDOM.nextBytes(bytes);
+        return Base64.getUrlEncoder().encodeToString(bytes);
     }
 
     synchronized String issueToken(V value) {
@@ -31,10 +42,8 @@ final class TokenTable<V> {
         if (entries.size() == maxSize) {
             entries.pollFirstEntry();
         }
-        byte[] bytes = new byte[TOKEN_BYTES];
-        RANDOM.nextBytes(bytes);
-        String token = Base64.getUrlEncoder().encodeToString(bytes);
-        entries.putLast(token, new Entry<>(value, nanoClock.getAsLong()));
+        String token = generateToken();
+        entries.putLast(token, new Entry<>(value, clock.getNanoTime()));
         return token;
     }
 
@@ -42,7 +51,7 @@ final class TokenTable<V> {
     synchronized @Nullable V useToken(String token) {
         V value = removeToken(token);
         if (value != null) {
-            entries.putLast(token, new Entry<>(value, nanoClock.getAsLong()));
+            entries.putLast(token, new Entry<>(value, clock.getNanoTime()));
         }
         return value;
     }
@@ -53,12 +62,17 @@ final class TokenTable<V> {
         return entry == null ? null : entry.value();
     }
 
+    /** Returns whether any token's value matched {@code filter}. */
+    synchronized boolean removeMatchingTokens(Predicate<V> filter) {
+        return entries.values().removeIf(entry -> filter.test(entry.value()));
+    }
+
     synchronized void clear() {
         entries.clear();
     }
 
     private void removeExpired() {
-        long oldestNanos = nanoClock.getAsLong() - idleTimeout.toNanos();
+        long oldestNanos = clock.getNanoTime() - idleTimeout.toNanos();
         while (!entries.isEmpty() && entries.firstEntry().getValue().lastUseNanos() - oldestNanos < 0) {
             entries.pollFirstEntry();
         }

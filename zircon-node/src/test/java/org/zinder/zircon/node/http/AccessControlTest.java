@@ -95,6 +95,34 @@ class AccessControlTest {
     }
 
     @Test
+    void repeatedSignInKeepsTheSessionAndItsRevocationTokenOnlyEndsIt() throws Exception {
+        var first = parseJson(server.postJson("", "/v1/sessions", Map.of("code", createSignInCode(Map.of()))));
+        String token = first.get("token").asString();
+        String revocationToken = first.get("revocationToken").asString();
+        assertThat(parseJson(server.postJson(token, "/v1/sessions", Map.of("code", createSignInCode(Map.of())))))
+                .isEqualTo(first);
+        String ticketUrl = createTicketUrl(token, server.publishFile("a", NO_BODY));
+        assertProblem(server.sendWithToken(revocationToken, "GET", "/v1/status", NO_BODY), 401);
+
+        server.postJson("", "/v1/sign-outs", Map.of("revocationToken", "unknown"));
+        assertThat(server.get(ticketUrl).statusCode()).isEqualTo(200);
+        server.postJson("", "/v1/sign-outs", Map.of("revocationToken", revocationToken));
+        assertProblem(server.sendWithToken(token, "GET", "/v1/status", NO_BODY), 401);
+        assertProblem(server.get(ticketUrl), 403);
+    }
+
+    @Test
+    void signOutAbortsARunningTicketResponse() throws Exception {
+        int sizeBytes = 32_000_000;
+        String ticketUrl = createTicketUrl(API_TOKEN, server.publishFile("a", createBytes(sizeBytes)));
+        try (Socket socket = server.startRawRequest("GET " + ticketUrl, "Connection: close")) {
+            assertThat(readStatusLine(socket)).isEqualTo("HTTP/1.1 200");
+            server.send("DELETE", "/v1/sessions", NO_BODY);
+            assertThat(socket.getInputStream().readAllBytes().length).isLessThan(sizeBytes);
+        }
+    }
+
+    @Test
     void ticketGrantsOnlyItsOwnFileOrDirectory() throws Exception {
         String id = server.publishDirectory("private.txt", "public/a.txt", "public/b.txt");
         String fileUrl = createTicketUrl(API_TOKEN, " <zircon://" + id + "/public/a.txt>\n");

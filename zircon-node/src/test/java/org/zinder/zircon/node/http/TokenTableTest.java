@@ -3,12 +3,34 @@ package org.zinder.zircon.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class TokenTableTest {
     private final AtomicLong nowNanos = new AtomicLong();
-    private final TokenTable<String> table = new TokenTable<>(2, Duration.ofNanos(10), nowNanos::get);
+    private final AtomicLong wallNanos = new AtomicLong();
+    private final TokenTable<String> table = new TokenTable<>(
+            2,
+            Duration.ofNanos(10),
+            new SuspendAwareClock(nowNanos::get, () -> Instant.EPOCH.plusNanos(wallNanos.get())));
+
+    @Test
+    void tokenExpiresWhileTheComputerIsSuspended() {
+        String token = table.issueToken("value");
+        wallNanos.set(9);
+        assertThat(table.useToken(token)).isEqualTo("value");
+        wallNanos.set(20);
+        assertThat(table.useToken(token)).isNull();
+    }
+
+    @Test
+    void settingTheWallClockBackDoesNotExtendAToken() {
+        String token = table.issueToken("value");
+        wallNanos.set(-1000);
+        nowNanos.set(11);
+        assertThat(table.useToken(token)).isNull();
+    }
 
     @Test
     void tokenExpiresOnlyWhenIdle() {

@@ -2,71 +2,104 @@ package org.zinder.zircon.testbed.web;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+import org.openqa.selenium.JavascriptException;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.PageLoadStrategy;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.remote.RemoteWebDriver;
 import org.openqa.selenium.support.ui.WebDriverWait;
 
-/** Headless Chromium with an empty profile. */
+/** A running browser, and the user's actions on the reader's page. */
 final class Browser implements AutoCloseable {
-    /** Only bounds a failing test. */
-    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(90);
+    /** A script expression for the document in the page's sandboxed frame. */
+    static final String FRAME = "document.querySelector('iframe').contentDocument";
 
-    private final ChromeDriver driver;
+    static final Dimension DESKTOP_SIZE = new Dimension(1200, 900);
+    /** Firefox rounds the width up to its minimum for a window. */
+    static final Dimension PHONE_SIZE = new Dimension(390, 844);
+
+    /** Only bounds a failing test. */
+    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(Long.getLong("zircon.waitSeconds", 90));
+
+    private final Path downloadDirectory;
+    private final RemoteWebDriver driver;
 
     /** Downloads and temporary files go below {@code directory}, which the caller deletes. */
-    Browser(Path directory) {
-        ChromeOptions options = new ChromeOptions()
-                .setBinary(Programs.findProgram("chromium", "chromium-browser", "google-chrome")
-                        .toFile())
-                .addArguments(
-                        "--headless",
-                        "--disable-gpu",
-                        "--disable-quic",
-                        "--disable-background-networking",
-                        "--disable-component-update",
-                        "--disable-dev-shm-usage",
-                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                        "--autoplay-policy=no-user-gesture-required",
-                        "--window-size=1200,900")
-                .setExperimentalOption(
-                        "prefs",
-                        Map.of(
-                                "download.default_directory",
-                                directory.resolve("downloads").toString()));
-        options.setPageLoadStrategy(PageLoadStrategy.EAGER);
-        if (System.getProperty("user.name").equals("root")) {
-            options.addArguments("--no-sandbox");
-        }
-        ChromeDriverService service = new ChromeDriverService.Builder()
-                .usingDriverExecutable(Programs.findProgram("chromedriver").toFile())
-                // The driver kills Chromium, which then cannot delete the directory of its singleton socket.
-                .withEnvironment(Map.of("TMPDIR", directory.toString()))
-                .build();
-        driver = new ChromeDriver(service, options);
+    Browser(Engine engine, Path directory) {
+        downloadDirectory = directory.resolve("downloads");
+        driver = engine.startDriver(directory, downloadDirectory);
     }
 
-    ChromeDriver getDriver() {
+    RemoteWebDriver getDriver() {
         return driver;
     }
 
-    /** Types {@code link} into the reader's page. */
+    Path getDownloadDirectory() {
+        return downloadDirectory;
+    }
+
+    void resizeWindow(Dimension size) {
+        if (driver instanceof ChromeDriver chromium) {
+            chromium.executeCdpCommand(
+                    "Emulation.setDeviceMetricsOverride",
+                    Map.of("width", size.width, "height", size.height, "deviceScaleFactor", 1, "mobile", false));
+        } else {
+            driver.manage().window().setSize(size);
+        }
+    }
+
+    /** Submits {@code link} in the reader's page. */
     void openLink(String link) {
         WebElement input = waitForElement("#link");
-        input.clear();
-        input.sendKeys(link, Keys.ENTER);
+        driver.executeScript("arguments[0].value = arguments[1]", input, link);
+        input.sendKeys(Keys.ENTER);
+    }
+
+    /** Clicks the visible button whose text or accessible name is {@code label}. */
+    void clickButton(String label) {
+        By locator = By.xpath(
+                "//button[(normalize-space()='%1$s' or @aria-label='%1$s') and not(ancestor-or-self::*[@hidden])]"
+                        .formatted(label));
+        waitUntil("button " + label, () -> driver.findElement(locator).isDisplayed());
+        driver.findElement(locator).click();
+    }
+
+    void clickInFrame(String selector) {
+        waitForScript(FRAME + ".querySelector(`" + selector + "`) !== null");
+        driver.switchTo().frame(waitForElement("iframe"));
+        driver.findElement(By.cssSelector(selector)).click();
+        driver.switchTo().defaultContent();
+    }
+
+    /** Sends {@code keys} to whichever element has the focus. */
+    void pressKeys(CharSequence... keys) {
+        new Actions(driver).sendKeys(keys).perform();
+    }
+
+    void pressControlKey(String key) {
+        new Actions(driver)
+                .keyDown(Keys.CONTROL)
+                .sendKeys(key)
+                .keyUp(Keys.CONTROL)
+                .perform();
     }
 
     WebElement waitForElement(String selector) {
         waitUntil(selector, () -> driver.findElement(By.cssSelector(selector)).isDisplayed());
         return driver.findElement(By.cssSelector(selector));
+    }
+
+    List<String> listTexts(String selector) {
+        return driver.findElements(By.cssSelector(selector)).stream()
+                .map(WebElement::getText)
+                .toList();
     }
 
     void waitForText(String selector, String expectedText) {
@@ -75,6 +108,17 @@ final class Browser implements AutoCloseable {
                 () -> driver.findElement(By.cssSelector(selector)).getText().contains(expectedText));
     }
 
+    void waitForFrameText(String expectedText) {
+        waitForScript(FRAME + ".body.innerText.includes(`" + expectedText + "`)");
+    }
+
+    /** Waits until the element or range that {@code expression} gives is scrolled into its frame's viewport. */
+    void waitUntilInViewport(String expression) {
+        waitForScript("(box => box.bottom > 0 && box.top < %s.defaultView.innerHeight)(%s.getBoundingClientRect())"
+                .formatted(FRAME, expression));
+    }
+
+    /** A condition that throws, because an element does not exist yet, counts as false. */
     void waitForScript(String condition) {
         waitUntil(condition, () -> Boolean.TRUE.equals(evaluateScript(condition)));
     }
@@ -83,10 +127,15 @@ final class Browser implements AutoCloseable {
         return driver.executeScript("return " + expression);
     }
 
+    double evaluateNumber(String expression) {
+        return ((Number) evaluateScript(expression)).doubleValue();
+    }
+
     void waitUntil(String description, BooleanSupplier condition) {
         new WebDriverWait(driver, WAIT_TIMEOUT, Duration.ofMillis(25))
-                .ignoring(StaleElementReferenceException.class)
-                .withMessage(() -> description + "; page: " + evaluateScript("document.documentElement.innerText"))
+                .ignoring(StaleElementReferenceException.class, JavascriptException.class)
+                .withMessage(() -> description + "; page: "
+                        + evaluateScript("document.documentElement.innerText.replace(/\\s+/g, ' ').slice(0, 2000)"))
                 .until(_ -> condition.getAsBoolean());
     }
 

@@ -7,14 +7,20 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
-/** A loopback TCP proxy that records what clients send. It counts even a connection that carries no request. */
+/** A loopback TCP proxy that records and can stall requests. It counts even a connection that carries none. */
 final class RecordingServer implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final ByteArrayOutputStream received = new ByteArrayOutputStream();
+    private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
+    private final Set<Socket> stalledClients = ConcurrentHashMap.newKeySet();
     private final int targetPort;
+    private @Nullable String stalledText;
 
     RecordingServer(int targetPort) throws IOException {
         this.targetPort = targetPort;
@@ -33,11 +39,37 @@ final class RecordingServer implements AutoCloseable {
         return received.toString(ISO_8859_1);
     }
 
+    /** From now on, a request that contains {@code text} is neither forwarded nor answered. */
+    synchronized void stallRequests(String text) {
+        stalledText = text;
+    }
+
+    int getStalledRequestCount() {
+        return stalledClients.size();
+    }
+
+    /** Closes the connections of the stalled requests, and forwards new requests again. */
+    synchronized void dropStalledRequests() throws IOException {
+        stalledText = null;
+        for (Socket client : stalledClients) {
+            client.close();
+        }
+        stalledClients.clear();
+    }
+
+    private synchronized boolean checkStalled(Socket client, String request) {
+        if (stalledText != null && request.contains(stalledText)) {
+            stalledClients.add(client);
+        }
+        return stalledClients.contains(client);
+    }
+
     private void acceptConnections() {
         try {
             while (true) {
                 Socket client = listener.accept();
                 connectionCount.incrementAndGet();
+                clients.add(client);
                 Socket target = new Socket(InetAddress.getLoopbackAddress(), targetPort);
                 Thread.startVirtualThread(() -> copyBytes(client, target, true));
                 Thread.startVirtualThread(() -> copyBytes(target, client, false));
@@ -55,6 +87,9 @@ final class RecordingServer implements AutoCloseable {
             for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
                 if (recorded) {
                     received.write(buffer, 0, count);
+                    if (checkStalled(source, new String(buffer, 0, count, ISO_8859_1))) {
+                        continue;
+                    }
                 }
                 sink.getOutputStream().write(buffer, 0, count);
             }
@@ -66,5 +101,8 @@ final class RecordingServer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         listener.close();
+        for (Socket client : clients) {
+            client.close();
+        }
     }
 }

@@ -10,8 +10,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The sanitizer runs on the browser's parser, out of Jazzer's reach. {@code -Dzircon.seeds=N} runs more seeds. */
 class SanitizerFuzzTest {
@@ -19,15 +20,17 @@ class SanitizerFuzzTest {
             Path.of("../zircon-node/src/main/resources/org/zinder/zircon/node/http/page");
     private static final int DOCUMENTS_PER_SEED = 1000;
 
-    @Test
-    void generatedDocumentsAreCopiedWithoutActiveContentOrForeignUrls(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @EnumSource
+    void generatedDocumentsAreCopiedWithoutActiveContentOrForeignUrls(Engine engine, @TempDir Path directory)
+            throws IOException {
         String script = Files.readString(Path.of("src/test/resources/org/zinder/zircon/testbed/web/sanitizer-fuzz.js"));
         HttpServer server = SimpleFileServer.createFileServer(
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
                 PAGE_DIRECTORY.toRealPath(),
                 SimpleFileServer.OutputLevel.NONE);
         server.start();
-        try (Browser browser = new Browser(directory)) {
+        try (Browser browser = new Browser(engine, directory)) {
             browser.getDriver().manage().timeouts().scriptTimeout(Duration.ofMinutes(2));
             for (int seed = 1; seed <= Integer.getInteger("zircon.seeds", 3); seed++) {
                 browser.getDriver()

@@ -1,15 +1,19 @@
 // Sign-in and navigation. A history entry holds only a random id, and the link that it stands for stays in memory.
 
-import { createTicket, isSignedIn, sessionEvents, signIn, signOut } from "./api.js";
+import { createTicket } from "./api.js";
 import { Collection } from "./collection.js";
 import { createElement, createNotice } from "./dom.js";
 import { createFileView } from "./file-view.js";
+import { LinkField } from "./link-field.js";
+import { getSession, watchSessionEnd } from "./session-store.js";
+import { deliverSignOuts, signIn, signOut } from "./sign-in.js";
 import { pollStatus } from "./status.js";
 
 const MAX_HISTORY_SIZE = 200;
 
 const getElement = (id) => document.getElementById(id);
 const routesById = new Map();
+const linkField = new LinkField(getElement("link-form"), (link) => navigate({ link, path: "" }));
 let viewController = new AbortController();
 let statusController = new AbortController();
 let collection = null;
@@ -29,6 +33,8 @@ function showSignIn(reason) {
   statusController.abort();
   routesById.clear();
   showRoute(undefined);
+  linkField.discardUndoHistory();
+  getElement("status").replaceChildren();
   getElement("sign-in-reason").textContent = reason;
   showSection("sign-in");
 }
@@ -47,7 +53,7 @@ async function showRoute(route) {
   const { signal } = (viewController = new AbortController());
   const content = getElement("content");
   getElement("welcome").hidden = route !== undefined;
-  getElement("link").value = route?.link ?? "";
+  linkField.showLink(route?.link ?? "");
   if (route === undefined) {
     closeCollection();
     content.replaceChildren();
@@ -83,24 +89,21 @@ async function start() {
   try {
     if (code) link = await signIn(code);
   } catch (error) {
-    if (!isSignedIn()) return showSignIn(error.message);
+    if (!getSession()) return showSignIn(error.message);
   }
-  if (!isSignedIn()) return showSignIn("");
+  if (!getSession()) return showSignIn("");
   showSection("reader");
   statusController.abort();
   statusController = new AbortController();
   pollStatus(getElement("status"), getElement("health"), statusController.signal);
   if (link) navigate({ link, path: "" });
-  else getElement("link").focus();
+  else linkField.focus();
 }
 
-getElement("link-form").onsubmit = (event) => {
-  event.preventDefault();
-  navigate({ link: getElement("link").value, path: "" });
-};
 getElement("show-reader").onclick = () => showSection("reader");
 getElement("show-status").onclick = () => showSection("status");
-getElement("sign-out").onclick = () => signOut().finally(() => showSignIn("You are signed out."));
-sessionEvents.addEventListener("signedout", () => showSignIn("The session has ended, or the node was restarted."));
+getElement("sign-out").onclick = signOut;
+watchSessionEnd(() => showSignIn("You are signed out."));
+deliverSignOuts();
 addEventListener("popstate", (event) => (location.hash ? start() : showRoute(routesById.get(event.state))));
 start();

@@ -10,6 +10,16 @@ export function createNotice(severity, ...children) {
   return createElement("div", { className: `notice ${severity}`, role: "status" }, ...children);
 }
 
+/** Like `replaceChildren`, but keeps the nodes that did not change, and with them the user's selection. */
+export function updateChildren(parent, children) {
+  if (parent.childNodes.length !== children.length) return parent.replaceChildren(...children);
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, [...child.childNodes]);
+    else current.replaceWith(child);
+  });
+}
+
 export function formatCount(count, singular, plural = `${singular}s`) {
   return `${count.toLocaleString("en")} ${count === 1 ? singular : plural}`;
 }

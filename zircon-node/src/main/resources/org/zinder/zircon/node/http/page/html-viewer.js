@@ -17,7 +17,7 @@ const ALLOWED_ELEMENTS = new Set(`a abbr address article aside b bdi bdo big blo
 /** Dropped with their content. Any other unknown element is replaced by its children. */
 const DROPPED_ELEMENTS = new Set("script title template iframe noembed noframes svg select textarea".split(" "));
 const ALLOWED_ATTRIBUTES = new Set(`align alt bgcolor border cellpadding cellspacing class color colspan dir height
-  hidden id lang media name open reversed rowspan scope size span start style title type valign width`.split(/\s+/));
+  hidden id lang media open reversed rowspan scope size span start style title type valign width`.split(/\s+/));
 
 export async function showHtml(viewer, file, { openPath, signal }) {
   if (file.sizeBytes > MAX_DOCUMENT_BYTES) {
@@ -141,7 +141,8 @@ export class DocumentCopier {
 
 function copyAttributes(source, target) {
   for (const { name, value } of source.attributes) {
-    if (ALLOWED_ATTRIBUTES.has(name)) target.setAttribute(name, value);
+    // A named image would shadow the frame document's property of that name.
+    if (ALLOWED_ATTRIBUTES.has(name) || (name === "name" && target.localName === "a")) target.setAttribute(name, value);
   }
 }
 

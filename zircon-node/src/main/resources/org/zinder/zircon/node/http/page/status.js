@@ -1,30 +1,36 @@
 // The status page. The node words its own problems, so that `zircon status` and this page agree.
 
 import { requestJson, sleep } from "./api.js";
-import { createElement, createNotice, formatBytes, formatCount, formatDuration } from "./dom.js";
+import { createElement, createNotice, formatBytes, formatCount, formatDuration, updateChildren } from "./dom.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
+const POLL_TIMEOUT_MILLIS = 4000;
 
 const HEADLINES = { ok: "Your node is working", warning: "Your node needs attention", error: "Your node has a problem" };
 const REACHABILITY = {
   direct: ["Reachable", "Other nodes can connect to this one."],
   hole_punch: ["Behind a router", "Other nodes connect with the help of a peer."],
+  disconnected: ["Not connected", "This node has no connection to any other."],
   none: ["Outbound only", "This node can read, but stores nothing for others."],
 };
 
 /** Refreshes `section` and the navigation bar's `indicator` until `signal` aborts. */
 export async function pollStatus(section, indicator, signal) {
+  const showView = (health, view) => {
+    if (signal.aborted) return;
+    indicator.className = `dot ${health}`;
+    updateChildren(section, view);
+  };
+  showView("", [createNotice("", "Asking the node…")]);
   while (!signal.aborted) {
+    const timeout = AbortSignal.timeout(POLL_TIMEOUT_MILLIS);
     try {
-      const status = await requestJson("/v1/status", { signal });
-      indicator.className = `dot ${getHealth(status)}`;
-      // Replacing the elements would clear a selection that the user is about to copy.
-      if (!section.contains(getSelection().anchorNode) || getSelection().isCollapsed) {
-        section.replaceChildren(...createStatusView(status));
-      }
+      const status = await requestJson("/v1/status", { signal: timeout });
+      showView(getHealth(status), createStatusView(status));
     } catch (error) {
-      indicator.className = "dot error";
-      section.replaceChildren(createNotice("error", error.message));
+      showView("error", [createNotice("error", timeout.aborted
+        ? "The node is not responding, so its state is unknown. If this lasts, restart it and run “zircon open”."
+        : error.message)]);
     }
     await sleep(POLL_INTERVAL_MILLIS);
   }
@@ -44,16 +50,16 @@ function createStatusView(status) {
     createElement("div", { className: "muted" },
       `Running as a ${status.role} for ${formatDuration(status.uptimeSeconds)}`));
   const notices = status.problems.map((problem) => createNotice(problem.severity, problem.message));
-  const tiles = [...createNetworkTiles(status), ...(status.role === "reader" ? [] : createStorageTiles(status.storage))];
+  const tiles = [...createNetworkTiles(status), ...(status.role === "reader" ? [] : createStorageTiles(status))];
   return [summary, ...notices, createElement("div", { className: "tiles" }, ...tiles)];
 }
 
 function createNetworkTiles({ networkSize, links, tunnelCount, reachability, bandwidth }) {
   const limit = bandwidth.uploadLimitBytesPerSecond;
   return [
-    createTile("Network", `About ${formatCount(networkSize, "node")}`,
+    createTile("Network", links.total > 0 && networkSize > 0 ? `About ${formatCount(networkSize, "node")}` : "Unknown size",
       `${formatCount(links.total, "connection")} and ${formatCount(tunnelCount, "anonymous tunnel")} are open.`),
-    createTile("Connectivity", ...REACHABILITY[reachability]),
+    createTile("Connectivity", ...REACHABILITY[links.total > 0 ? reachability : "disconnected"]),
     createTile("Upload", `${formatBytes(bandwidth.sentBytesPerSecond)}/s`,
       `${formatBytes(bandwidth.sentBytes)} since the start.`
       + (limit > 0 && Number.isSafeInteger(limit) ? ` The limit is ${formatBytes(limit)}/s.` : "")),
@@ -62,10 +68,11 @@ function createNetworkTiles({ networkSize, links, tunnelCount, reachability, ban
   ];
 }
 
-function createStorageTiles({ usedBytes, capacityBytes, chunkCount, repairBacklogCount, synced }) {
+function createStorageTiles({ links, storage: { usedBytes, capacityBytes, chunkCount, repairBacklogCount, synced } }) {
   const storage = createTile("Storage", `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`,
     `${formatCount(chunkCount, "encrypted chunk")}.`);
   storage.append(createElement("progress", { max: Math.max(1, capacityBytes), value: usedBytes, ariaLabel: "Used" }));
+  if (links.total === 0) return [storage, createTile("Repair", "Unknown", "This node cannot ask its neighbors.")];
   const repair = createTile("Repair", synced && repairBacklogCount === 0 ? "Up to date" : "Catching up",
     `${formatCount(repairBacklogCount, "chunk")} still to copy from neighbors.`);
   return [storage, repair];

@@ -1,0 +1,73 @@
+package org.zinder.zircon.testbed.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.zinder.zircon.node.config.ApiEndpoint;
+
+/** Runs each test in each browser, signed in at one node of a real cluster. Content is published at another node. */
+@ParameterizedClass
+@EnumSource(Engine.class)
+@ExtendWith(WebEnvironment.Resolver.class)
+@Timeout(300)
+abstract class BrowserTestBase {
+    @Parameter
+    Engine engine;
+
+    Browser browser;
+    Gateway publisher;
+    /** The reader's node at the address that the browser uses. */
+    Gateway reader;
+    /** Sits between the browser and the reader's node. Its port gives each test its own origin and storage. */
+    RecordingServer apiProxy;
+
+    @BeforeEach
+    void openPage(WebEnvironment environment) throws IOException {
+        browser = environment.getBrowser(engine);
+        publisher = environment.publisher;
+        ApiEndpoint endpoint = environment.reader.endpoint();
+        apiProxy = new RecordingServer(endpoint.url().getPort());
+        reader = new Gateway(new ApiEndpoint(URI.create("http://" + apiProxy.getAuthority()), endpoint.token()));
+        browser.resizeWindow(Browser.DESKTOP_SIZE);
+        signIn();
+    }
+
+    @AfterEach
+    void closePage() throws IOException {
+        if (browser == null) {
+            return;
+        }
+        var driver = browser.getDriver();
+        List<String> tabs = List.copyOf(driver.getWindowHandles());
+        tabs.stream().skip(1).forEach(tab -> driver.switchTo().window(tab).close());
+        driver.switchTo().window(tabs.getFirst()).get("about:blank");
+        apiProxy.close();
+    }
+
+    void signIn() throws IOException {
+        browser.getDriver().get(reader.createSignInUrl());
+        browser.waitForElement("#link");
+    }
+
+    void openFile(String name, byte[] content) throws IOException {
+        browser.openLink(publisher.publishFile(name, content));
+    }
+
+    /** Publishes a collection of UTF-8 files, and returns its link. */
+    String publishTexts(Map<String, String> textsByPath) throws IOException {
+        Map<String, byte[]> files = new HashMap<>();
+        textsByPath.forEach((path, text) -> files.put(path, text.getBytes(UTF_8)));
+        return publisher.publishDirectory("library", files);
+    }
+}

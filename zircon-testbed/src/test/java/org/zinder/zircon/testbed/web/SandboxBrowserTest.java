@@ -1,0 +1,111 @@
+package org.zinder.zircon.testbed.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
+
+/** Hostile files of each type contact no other server, and cannot call the API. */
+class SandboxBrowserTest extends BrowserTestBase {
+    /** Longer than the hostile fixture's refresh delay, so that a leak has time to show. */
+    private static final Duration OBSERVATION_PERIOD = Duration.ofMillis(1500);
+
+    @AutoClose
+    private HostileSite site;
+
+    @BeforeEach
+    void startSite() throws Exception {
+        site = new HostileSite(apiProxy.getAuthority());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hostile.html", "hostile.svg"})
+    void hostileFileLeaksWhenServedWithoutTheGateway(String name) {
+        browser.getDriver().get(site.getUnprotectedUrl(name));
+        browser.waitUntil(
+                "the fixture's requests arrive",
+                () -> site.preconnect.getConnectionCount() > 0
+                        && site.other.getReceivedText().contains("GET /image")
+                        && site.other.getReceivedText().contains("GET /script"));
+        browser.waitUntil(
+                "the fixture's API calls arrive",
+                () -> apiProxy.getReceivedText().contains("hostile-script"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hostileHtmlIsShownAndContactsNothing(boolean inCollection) throws Exception {
+        byte[] content = site.readFixture("hostile.html");
+        browser.openLink(
+                inCollection
+                        ? publisher.publishDirectory("site", Map.of("index.html", content)) + "/index.html"
+                        : publisher.publishFile("index.html", content));
+        var driver = browser.getDriver();
+        driver.switchTo().frame(browser.waitForElement("iframe"));
+        for (String selector : new String[] {"#link", "#script-link", "#submit"}) {
+            var element = browser.waitForElement(selector);
+            new Actions(driver)
+                    .click(element)
+                    .keyDown(Keys.CONTROL)
+                    .click(element)
+                    .keyUp(Keys.CONTROL)
+                    .perform();
+        }
+        assertThat(driver.findElement(By.tagName("body")).getText()).contains("Visible text");
+        driver.switchTo().defaultContent();
+        assertNothingLeaks();
+    }
+
+    @Test
+    void hostileSvgIsShownAndContactsNothing() throws Exception {
+        browser.openLink(publisher.publishFile("drawing.svg", site.readFixture("hostile.svg")));
+        browser.waitForScript("document.querySelector('.viewer img')?.naturalWidth === 400");
+        browser.waitForElement(".viewer img").click();
+        assertNothingLeaks();
+    }
+
+    @Test
+    void hostilePdfIsShownAndContactsNothing() throws Exception {
+        browser.openLink(publisher.publishFile("paper.pdf", site.readFixture("hostile.pdf")));
+        browser.waitForText(".pdf-page", "Visible text");
+        browser.waitForElement(".pdf-page").click();
+        assertNothingLeaks();
+    }
+
+    /** Chromium plays an HLS playlist whatever its media type, and would fetch the segments from any host. */
+    @Test
+    void playlistNamedLikeAVideoContactsNothing() throws Exception {
+        browser.openLink(publisher.publishFile("film.mp4", site.readFixture("hostile.m3u8")));
+        browser.waitForScript("document.querySelector('video').error != null");
+        assertNothingLeaks();
+    }
+
+    @Test
+    void navigatingToARawHostileFileDownloadsItInsteadOfRenderingIt() throws Exception {
+        String link = publisher.publishFile("Отчёт.html", site.readFixture("hostile.html"));
+        browser.getDriver().executeScript("location.href = arguments[0]", reader.createTicketUrl(link));
+        browser.waitUntil(
+                "the download ends",
+                () -> Files.exists(browser.getDownloadDirectory().resolve("Отчёт.html")));
+        assertNothingLeaks();
+    }
+
+    private void assertNothingLeaks() throws InterruptedException {
+        Thread.sleep(OBSERVATION_PERIOD);
+        assertThat(site.other.getConnectionCount())
+                .as(site.other.getReceivedText())
+                .isZero();
+        assertThat(site.preconnect.getConnectionCount()).isZero();
+        assertThat(apiProxy.getReceivedText()).doesNotContain("?hostile-");
+        assertThat(browser.getDriver().getWindowHandles()).hasSize(1);
+    }
+}

@@ -1,0 +1,94 @@
+package org.zinder.zircon.testbed.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WindowType;
+
+/** Sign-out and the status page, also while the node is hung or stopped. */
+class SessionBrowserTest extends BrowserTestBase {
+    private static final String TOKEN = "JSON.parse(localStorage['zircon-tokens']).token";
+
+    @Test
+    void signOutClearsEveryTabWhileTheNodeHangsAndRevokesAllTokensLater() throws IOException {
+        openFile("secret-name.txt", new byte[] {'a'});
+        browser.waitForText("#content h1", "secret-name");
+        Object firstToken = browser.evaluateScript(TOKEN);
+        String firstTab = browser.getDriver().getWindowHandle();
+        browser.getDriver().switchTo().newWindow(WindowType.TAB);
+        signIn();
+        Object secondToken = browser.evaluateScript(TOKEN);
+        assertThat(requestStatusCode(firstToken)).isEqualTo(200);
+
+        apiProxy.stallRequests("HTTP/1.1");
+        browser.clickButton("Sign out");
+        browser.waitForText("#sign-in", "signed out");
+        browser.getDriver().switchTo().window(firstTab);
+        browser.waitForText("#sign-in", "signed out");
+        assertThat(browser.getDriver().getPageSource()).doesNotContain("secret-name");
+        assertThat((String) browser.evaluateScript("JSON.stringify(localStorage)"))
+                .doesNotContain((String) firstToken, (String) secondToken);
+
+        apiProxy.dropStalledRequests();
+        browser.waitForScript("localStorage.length === 0");
+        assertThat(requestStatusCode(firstToken)).isEqualTo(401);
+        assertThat(requestStatusCode(secondToken)).isEqualTo(401);
+    }
+
+    @Test
+    void undoAndHistoryDoNotRestoreALinkAfterSignOut() throws IOException {
+        browser.waitForElement("#link").sendKeys("zircon://secret", Keys.ENTER);
+        browser.waitForElement("#content .error");
+        browser.waitForElement("#link").sendKeys(Keys.chord(Keys.CONTROL, "a"), "x");
+        browser.clickButton("Sign out");
+        browser.waitForElement("#sign-in");
+        signIn();
+        browser.waitForElement("#link").click();
+        for (String key : new String[] {"z", "z", "z", "y", "y"}) {
+            browser.pressControlKey(key);
+            assertThat(browser.waitForElement("#link").getDomProperty("value")).isEmpty();
+        }
+        browser.getDriver().navigate().back();
+        assertThat(browser.waitForElement("#link").getDomProperty("value")).isEmpty();
+    }
+
+    @Test
+    void statusReportsAHungNodeAndThenAClosedPort() throws IOException {
+        browser.clickButton("Status");
+        browser.waitForText("#status", "Running as a publisher");
+        browser.waitForText("#status", "encrypted chunk");
+        apiProxy.stallRequests("HTTP/1.1");
+        browser.waitForText("#status", "its state is unknown");
+        assertThat(browser.waitForElement("#status").getText()).doesNotContain("working", "Reachable");
+        browser.waitForElement("#health.error");
+
+        apiProxy.close();
+        browser.waitForText("#status", "restarted on another port. Run “zircon open”");
+        browser.clickButton("Sign out");
+        browser.waitForText("#sign-in", "zircon open");
+    }
+
+    @Test
+    void statusOfADisconnectedNodeReplacesSelectedText() {
+        browser.clickButton("Status");
+        browser.waitForText("#status", "Reachable");
+        browser.getDriver().executeScript("""
+                getSelection().selectAllChildren(document.querySelector("#status h1"));
+                const fetchFromNode = window.fetch;
+                window.fetch = async (url, options) => {
+                  const status = await (await fetchFromNode(url, options)).json();
+                  return Response.json({ ...status, ready: false, links: { total: 0 }, tunnelCount: 0 });
+                };
+                """);
+        browser.waitForText("#status", "Not connected");
+        assertThat(browser.waitForElement("#status").getText()).doesNotContain("working", "Reachable", "Up to date");
+    }
+
+    private int requestStatusCode(Object token) {
+        return (int) browser.evaluateNumber(
+                "fetch('/v1/status', {headers: {Authorization: 'Bearer %s'}}).then(response => response.status)"
+                        .formatted(token));
+    }
+}
