@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -89,9 +90,9 @@ final class StartupTraining {
         }
 
         @Override
-        public CompletableFuture<Boolean> insert(Chunk chunk) {
+        public CompletableFuture<InsertResult> insert(Chunk chunk) {
             results.put(chunk.getKey(), new FetchResult.Found(chunk));
-            return CompletableFuture.completedFuture(true);
+            return CompletableFuture.completedFuture(InsertResult.SAVED);
         }
 
         @Override

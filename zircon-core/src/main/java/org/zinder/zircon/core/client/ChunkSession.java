@@ -16,8 +16,8 @@ public interface ChunkSession {
     /** Fetches a verified chunk. */
     Cancellable fetch(ChunkKey key, Urgency urgency, Consumer<FetchResult> callback);
 
-    /** Stamps and inserts a chunk. Only a publisher may call this. True means saved; false means retry later. */
-    Cancellable insert(Chunk chunk, Consumer<Boolean> callback);
+    /** Stamps and inserts a chunk. Only a publisher may call this. */
+    Cancellable insert(Chunk chunk, Consumer<InsertResult> callback);
 
     /**
      * Counts the verified copies in the three colors that this node may contact, which hold three quarters of the

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.StampedChunk;
 
@@ -21,12 +22,13 @@ final class ConfirmedInsert implements Cancellable {
     private final Session session;
     private final StampedChunk stampedChunk;
     private final int replicaCount;
-    private final Consumer<Boolean> callback;
+    private final Consumer<InsertResult> callback;
     private @Nullable Task task;
     private int roundCount;
     private int lowAnswerCount;
+    private @Nullable Color fullColor;
 
-    ConfirmedInsert(Session session, StampedChunk stampedChunk, int replicaCount, Consumer<Boolean> callback) {
+    ConfirmedInsert(Session session, StampedChunk stampedChunk, int replicaCount, Consumer<InsertResult> callback) {
         this.session = session;
         this.stampedChunk = stampedChunk;
         this.replicaCount = replicaCount;
@@ -38,7 +40,12 @@ final class ConfirmedInsert implements Cancellable {
         lowAnswerCount = 0;
         Operation.Insert insert = new Operation.Insert(stampedChunk);
         task = session.startTask(
-                new Task.Plan(insert, Task.Path.EXIT_COLOR_ONLY, colors, Long.MAX_VALUE, this::isSaved),
+                new Task.Plan(
+                        insert,
+                        Task.Path.EXIT_COLOR_ONLY,
+                        colors,
+                        Long.MAX_VALUE,
+                        answer -> isSaved(answer) || answer instanceof Answer.NetworkFull),
                 this::onInserted);
     }
 
@@ -54,17 +61,27 @@ final class ConfirmedInsert implements Cancellable {
     }
 
     private void onInserted(Answer answer, ColorSet insertColors) {
-        if (!isSaved(answer)) {
-            callback.accept(false);
-            return;
+        Color insertColor = insertColors.toList().getFirst();
+        ColorSet otherColors = session.getRoutableColors().without(insertColor);
+        if (isSaved(answer)) {
+            confirmCopies(otherColors);
+        } else if (!(answer instanceof Answer.NetworkFull)) {
+            callback.accept(InsertResult.RETRY_LATER);
+        } else if (fullColor == null || fullColor == insertColor) {
+            // One liar can claim that there is no space.
+            fullColor = insertColor;
+            startRound(otherColors);
+        } else {
+            callback.accept(InsertResult.NETWORK_FULL);
         }
-        ColorSet otherColors =
-                session.getRoutableColors().without(insertColors.toList().getFirst());
+    }
+
+    private void confirmCopies(ColorSet otherColors) {
         Operation.CountReplicas count = new Operation.CountReplicas(stampedChunk.getKey(), ColorSet.ALL);
         Task.Plan plan = new Task.Plan(count, Task.Path.WITHIN_COLORS, otherColors, Long.MAX_VALUE, this::isFinalCount);
         task = session.startTask(plan, (counted, _) -> {
             if (isSaved(counted) || roundCount >= MAX_ROUNDS) {
-                callback.accept(isSaved(counted));
+                callback.accept(isSaved(counted) ? InsertResult.SAVED : InsertResult.RETRY_LATER);
             } else {
                 startRound(otherColors);
             }

@@ -69,7 +69,7 @@ final class Session implements ChunkSession {
     }
 
     @Override
-    public Cancellable insert(Chunk chunk, Consumer<Boolean> callback) {
+    public Cancellable insert(Chunk chunk, Consumer<InsertResult> callback) {
         StampedChunk stampedChunk = new StampedChunk(chunk, host.cryptography().createStamp(chunk.getKey()));
         ConfirmedInsert insert = new ConfirmedInsert(this, stampedChunk, client.getReplicaCount(), callback);
         insert.startRound(getRoutableColors());

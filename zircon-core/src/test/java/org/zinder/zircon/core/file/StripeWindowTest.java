@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -124,7 +125,7 @@ class StripeWindowTest {
         }
 
         @Override
-        public Cancellable insert(Chunk chunk, Consumer<Boolean> callback) {
+        public Cancellable insert(Chunk chunk, Consumer<InsertResult> callback) {
             throw new AssertionError("unexpected insert");
         }
 

@@ -23,6 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One HTTP exchange. It uses {@link HttpURLConnection} for its short start-up ({@code journal/file-format.md}). */
 final class ApiRequest {
+    private static final int HTTP_INSUFFICIENT_STORAGE = 507;
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
     /** The node ends every wait by its own deadlines. This one only detects a node that is frozen. */
@@ -83,6 +85,7 @@ final class ApiRequest {
             case HTTP_FORBIDDEN -> new TransferException(Reason.NOT_PUBLISHER, detail);
             case HTTP_NOT_FOUND -> new TransferException(Reason.NOT_FOUND, detail);
             case HTTP_CONFLICT -> new TransferException(Reason.CONTENT_CHANGED, detail);
+            case HTTP_INSUFFICIENT_STORAGE -> new TransferException(Reason.NETWORK_FULL, detail);
             case HTTP_UNAVAILABLE -> new TransferException(Reason.RETRY_LATER, detail);
             default -> new IOException(detail);
         };

@@ -10,12 +10,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
+import org.zinder.zircon.node.transfer.TransferException;
 
 /** Fetches and inserts single chunks. */
 final class ChunkEndpoints {
@@ -69,8 +71,11 @@ final class ChunkEndpoints {
             throw Problem.badRequest("the body must have exactly " + Chunk.SIZE_BYTES + " bytes, got " + bytes.length);
         }
         Chunk chunk = Chunk.of(bytes);
-        if (!awaitResult(network.getSharedSession().insert(chunk), INSERT_TIMEOUT, false)) {
-            throw Problem.retryLater("too few replicas confirmed the chunk; retry later");
+        try {
+            TransferException.requireSaved(
+                    awaitResult(network.getSharedSession().insert(chunk), INSERT_TIMEOUT, InsertResult.RETRY_LATER));
+        } catch (TransferException e) {
+            throw TransferGuard.createProblem(e);
         }
         exchange.sendJson(
                 HttpResponseStatus.CREATED, new KeyResponse(chunk.getKey().toHex()));

@@ -28,7 +28,7 @@ final class TransferGuard {
             try {
                 handler.handle(exchange);
             } catch (TransferException e) {
-                throw createProblem(getStatus(e.getReason()), e);
+                throw createProblem(e);
             } catch (MalformedContentException e) {
                 throw createProblem(HttpResponseStatus.UNPROCESSABLE_ENTITY, e);
             } catch (IllegalArgumentException e) {
@@ -41,6 +41,10 @@ final class TransferGuard {
         };
     }
 
+    static Problem createProblem(TransferException cause) {
+        return createProblem(getStatus(cause.getReason()), cause);
+    }
+
     private static Problem createProblem(HttpResponseStatus status, Exception cause) {
         return new Problem(status, String.valueOf(cause.getMessage()));
     }
@@ -50,6 +54,7 @@ final class TransferGuard {
             case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case RETRY_LATER -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             case NOT_PUBLISHER -> HttpResponseStatus.FORBIDDEN;
+            case NETWORK_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
             case CONTENT_CHANGED -> HttpResponseStatus.CONFLICT;
         };
     }

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -114,11 +115,11 @@ final class LocalChunkNetwork implements ChunkNetwork {
         }
 
         @Override
-        public CompletableFuture<Boolean> insert(Chunk chunk) {
+        public CompletableFuture<InsertResult> insert(Chunk chunk) {
             if (!canInsert) {
                 return CompletableFuture.failedFuture(new IllegalStateException("inserting needs a publisher invite"));
             }
-            return submit(false, (session, callback) -> session.insert(chunk, callback));
+            return submit(InsertResult.RETRY_LATER, (session, callback) -> session.insert(chunk, callback));
         }
 
         @Override

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -34,8 +35,8 @@ final class CallerThreadSession implements ChunkSession {
     }
 
     @Override
-    public Cancellable insert(Chunk chunk, Consumer<Boolean> callback) {
-        return register(session.insert(chunk), false, callback);
+    public Cancellable insert(Chunk chunk, Consumer<InsertResult> callback) {
+        return register(session.insert(chunk), InsertResult.RETRY_LATER, callback);
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -33,7 +34,7 @@ public interface ChunkNetwork {
     interface Session extends AutoCloseable {
         CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency);
 
-        CompletableFuture<Boolean> insert(Chunk chunk);
+        CompletableFuture<InsertResult> insert(Chunk chunk);
 
         CompletableFuture<OptionalInt> countReplicas(ChunkKey key);
 

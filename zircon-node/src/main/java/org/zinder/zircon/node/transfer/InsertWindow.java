@@ -3,6 +3,7 @@ package org.zinder.zircon.node.transfer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.file.Stripe;
 import org.zinder.zircon.core.model.Chunk;
 
@@ -27,7 +28,7 @@ final class InsertWindow implements AutoCloseable {
     private final Deque<Insert> inserts = new ArrayDeque<>();
     private int inFlightCount;
     private int extraChunkCount;
-    private boolean failed;
+    private InsertResult result = InsertResult.SAVED;
 
     private static final class Insert {
         final Runnable onPrefixSaved;
@@ -48,20 +49,20 @@ final class InsertWindow implements AutoCloseable {
     /** Waits for space and starts the insert. {@code onPrefixSaved} runs when it and all earlier chunks are saved. */
     void insertChunk(Chunk chunk, Runnable onPrefixSaved) throws IOException {
         session.runReadyCallbacks();
-        while (!failed && !tryReserveSlot()) {
+        while (result == InsertResult.SAVED && !tryReserveSlot()) {
             session.awaitCallbacks();
         }
-        throwIfFailed();
+        TransferException.requireSaved(result);
         inFlightCount++;
         inserts.add(new Insert(onPrefixSaved));
         sendInsert(inserts.getLast(), chunk);
     }
 
     void awaitAllSaved() throws IOException {
-        while (!failed && inFlightCount > 0) {
+        while (result == InsertResult.SAVED && inFlightCount > 0) {
             session.awaitCallbacks();
         }
-        throwIfFailed();
+        TransferException.requireSaved(result);
     }
 
     @Override
@@ -83,13 +84,13 @@ final class InsertWindow implements AutoCloseable {
 
     private void sendInsert(Insert insert, Chunk chunk) {
         insert.attemptCount++;
-        session.insert(chunk, saved -> {
-            if (saved) {
+        session.insert(chunk, chunkResult -> {
+            if (chunkResult == InsertResult.SAVED) {
                 markSaved(insert);
             } else if (insert.attemptCount < MAX_ATTEMPTS) {
                 sendInsert(insert, chunk);
             } else {
-                failed = true;
+                result = chunkResult;
             }
         });
     }
@@ -103,14 +104,6 @@ final class InsertWindow implements AutoCloseable {
         }
         while (!inserts.isEmpty() && inserts.getFirst().saved) {
             inserts.removeFirst().onPrefixSaved.run();
-        }
-    }
-
-    private void throwIfFailed() throws TransferException {
-        if (failed) {
-            throw new TransferException(
-                    TransferException.Reason.RETRY_LATER,
-                    "the network did not confirm a chunk in " + MAX_ATTEMPTS + " attempts");
         }
     }
 }

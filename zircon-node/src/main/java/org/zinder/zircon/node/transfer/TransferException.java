@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
+import org.zinder.zircon.core.client.InsertResult;
 
 /** A transfer failed for a reason that the caller can act on. A node's message contains no link, key or name. */
 public final class TransferException extends IOException {
@@ -13,6 +14,8 @@ public final class TransferException extends IOException {
         RETRY_LATER,
         /** The node's invite does not permit inserts. */
         NOT_PUBLISHER,
+        /** The volunteers have no space for the copies of a chunk. */
+        NETWORK_FULL,
         /** The content differs from the one that the resume token covers. Publish it again without the token. */
         CONTENT_CHANGED
     }
@@ -22,6 +25,18 @@ public final class TransferException extends IOException {
     public TransferException(Reason reason, String message) {
         super(message);
         this.reason = reason;
+    }
+
+    /** Throws unless {@code result} is {@code SAVED}. */
+    public static void requireSaved(InsertResult result) throws TransferException {
+        switch (result) {
+            case SAVED -> {}
+            case RETRY_LATER -> throw new TransferException(Reason.RETRY_LATER, "too few replicas confirmed a chunk");
+            case NETWORK_FULL ->
+                throw new TransferException(
+                        Reason.NETWORK_FULL,
+                        "the network is full: it needs more volunteers or larger quotas before it can save more");
+        }
     }
 
     public Reason getReason() {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.FileEncoder;
 import org.zinder.zircon.core.file.FileKey;
@@ -190,12 +191,12 @@ class ClientTest extends ClientFixture {
     @ValueSource(booleans = {false, true})
     void interruptedUploadResumesUnlessTheFileChanged(boolean isChanged) throws IOException {
         Path file = Files.write(input.resolve("a.mp4"), video);
-        CompletableFuture<Boolean> outage = new CompletableFuture<>();
+        CompletableFuture<InsertResult> outage = new CompletableFuture<>();
         network.stallInsertsAfter(500, outage);
         AtomicInteger stalledPollCount = new AtomicInteger();
         Uploader interrupted = new Uploader(client, state, (savedBytes, _) -> {
             if (savedBytes >= 470L * BLOCK_BYTES && stalledPollCount.incrementAndGet() > 1) {
-                outage.complete(false);
+                outage.complete(InsertResult.RETRY_LATER);
             }
         });
         assertFailure(Reason.RETRY_LATER, () -> interrupted.upload(new LocalSource(file, null)));
@@ -266,6 +267,14 @@ class ClientTest extends ClientFixture {
                 assertThatThrownBy(content::readAllBytes).hasMessageContaining("changed during the upload");
             }
         }
+    }
+
+    @Test
+    void uploadToAFullNetworkNamesTheCause() throws IOException {
+        Path file = Files.write(input.resolve("full.bin"), createContent(100_000));
+        network.stallInsertsAfter(1, CompletableFuture.completedFuture(InsertResult.NETWORK_FULL));
+
+        assertFailure(Reason.NETWORK_FULL, () -> uploadPath(file));
     }
 
     @Test

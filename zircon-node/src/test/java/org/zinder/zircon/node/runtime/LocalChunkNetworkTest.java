@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -75,7 +76,7 @@ class LocalChunkNetworkTest {
         }
 
         @Override
-        public Cancellable insert(Chunk chunk, Consumer<Boolean> callback) {
+        public Cancellable insert(Chunk chunk, Consumer<InsertResult> callback) {
             throw new AssertionError("unexpected insert");
         }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -25,7 +26,8 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
     private final AtomicInteger openSessionCount = new AtomicInteger();
     private final AtomicInteger remainingInsertCount = new AtomicInteger(Integer.MAX_VALUE);
     private volatile Function<ChunkKey, CompletableFuture<FetchResult>> fetchHandler = this::answerFetch;
-    private volatile CompletableFuture<Boolean> refusal = CompletableFuture.completedFuture(false);
+    private volatile CompletableFuture<InsertResult> refusal =
+            CompletableFuture.completedFuture(InsertResult.RETRY_LATER);
     private volatile boolean available = true;
     private volatile boolean publisher = true;
     private volatile boolean recentlyPaused;
@@ -60,11 +62,11 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
 
     /** Refuses all inserts after the next {@code count}. */
     public void limitInserts(int count) {
-        stallInsertsAfter(count, CompletableFuture.completedFuture(false));
+        stallInsertsAfter(count, CompletableFuture.completedFuture(InsertResult.RETRY_LATER));
     }
 
     /** Answers all inserts after the next {@code count} only when {@code refusal} completes. */
-    public void stallInsertsAfter(int count, CompletableFuture<Boolean> refusal) {
+    public void stallInsertsAfter(int count, CompletableFuture<InsertResult> refusal) {
         this.refusal = refusal;
         remainingInsertCount.set(count);
     }
@@ -131,13 +133,13 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
         }
 
         @Override
-        public CompletableFuture<Boolean> insert(Chunk chunk) {
+        public CompletableFuture<InsertResult> insert(Chunk chunk) {
             boolean saved = available && remainingInsertCount.getAndDecrement() > 0;
             if (saved) {
                 addChunk(chunk);
                 insertedKeys.add(chunk.getKey());
             }
-            return saved ? CompletableFuture.completedFuture(true) : refusal.copy();
+            return saved ? CompletableFuture.completedFuture(InsertResult.SAVED) : refusal.copy();
         }
 
         @Override

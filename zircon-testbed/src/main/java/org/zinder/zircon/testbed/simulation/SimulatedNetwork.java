@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.message.FetchResult;
@@ -276,7 +277,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     /** Runs one insert on the shared session of {@code publisher}, and returns whether it was acknowledged. */
     public boolean insert(SimulatedNode publisher, Chunk chunk) {
         ChunkSession session = publisher.getProtocolNode().getSharedSession();
-        return this.<Boolean>runRequest(callback -> session.insert(chunk, callback));
+        return this.<InsertResult>runRequest(callback -> session.insert(chunk, callback)) == InsertResult.SAVED;
     }
 
     /** Cuts {@code cutOffNodes} off from all others, in place of any earlier partition. */

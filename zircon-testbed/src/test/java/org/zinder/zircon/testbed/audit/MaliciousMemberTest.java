@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.Answer;
@@ -247,8 +248,8 @@ class MaliciousMemberTest {
             long location =
                     attacker.getMember().getLocation() + network.getRandom().nextLong(-radius, radius);
             ChunkKey key = new ChunkKey(location, network.getRandom().nextLong(), 0, 0);
-            session.insert(new SimulatedChunk(key), acknowledged -> {
-                assertThat(acknowledged).isTrue();
+            session.insert(new SimulatedChunk(key), result -> {
+                assertThat(result).isEqualTo(InsertResult.SAVED);
                 // The attacker's own confirmation counts toward k, and nothing can check it.
                 assertThat(honestNodes.stream()
                                 .filter(node -> node.getChunkStore().hasChunk(key)))

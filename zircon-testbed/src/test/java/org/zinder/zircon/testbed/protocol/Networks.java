@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
@@ -50,8 +51,8 @@ final class Networks {
         ChunkSession session = publisher.getProtocolNode().openSession();
         for (int index = 0; index < chunkCount; index++) {
             Chunk chunk = SimulatedChunk.createRandom(network.getRandom());
-            session.insert(chunk, acknowledged -> {
-                if (acknowledged) {
+            session.insert(chunk, result -> {
+                if (result == InsertResult.SAVED) {
                     saved.add(chunk.getKey());
                 }
             });

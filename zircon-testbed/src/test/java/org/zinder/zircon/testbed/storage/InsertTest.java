@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
@@ -64,7 +65,7 @@ class InsertTest {
         try (Archive archive = new Archive(5, 150)) {
             List<SimulatedNode> cutOff = archive.drawNodes(30);
             archive.network.partition(cutOff, PartitionDirection.BOTH);
-            List<Boolean> results = new ArrayList<>();
+            List<InsertResult> results = new ArrayList<>();
             for (int second = 0; second < 90; second++) {
                 SimulatedNode publisher = cutOff.get(second % cutOff.size());
                 publisher.getProtocolNode().getSharedSession().insert(archive.createChunk(), results::add);
@@ -72,7 +73,7 @@ class InsertTest {
             }
             archive.network.runFor(Duration.ofSeconds(60));
 
-            assertThat(results).hasSize(90).containsOnly(false);
+            assertThat(results).hasSize(90).containsOnly(InsertResult.RETRY_LATER);
         }
     }
 

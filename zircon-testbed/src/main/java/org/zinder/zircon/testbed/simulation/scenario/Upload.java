@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.simulation.scenario;
 
 import java.util.List;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 
@@ -24,8 +25,8 @@ final class Upload {
     }
 
     private void insertChunk(ChunkKey key, int attemptCount) {
-        session.insert(new SimulatedChunk(key), saved -> {
-            if (saved) {
+        session.insert(new SimulatedChunk(key), result -> {
+            if (result == InsertResult.SAVED) {
                 handleAcknowledgement(key);
             } else if (attemptCount < MAX_ATTEMPT_COUNT) {
                 insertChunk(key, attemptCount + 1);

@@ -4,6 +4,7 @@ import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -20,7 +21,7 @@ record VerifyingSession(ChunkSession delegate, BiConsumer<ChunkKey, FetchResult>
     }
 
     @Override
-    public Cancellable insert(Chunk chunk, Consumer<Boolean> callback) {
+    public Cancellable insert(Chunk chunk, Consumer<InsertResult> callback) {
         return delegate.insert(chunk, callback);
     }
 

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.file.Stripe;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.testbed.bench.ZipfSampler;
@@ -167,7 +168,8 @@ final class Workload {
     }
 
     private static void insertChunk(UserRequest request, ChunkKey key) {
-        request.reader.getProtocolNode().getSharedSession().insert(new SimulatedChunk(key), saved -> {
+        request.reader.getProtocolNode().getSharedSession().insert(new SimulatedChunk(key), result -> {
+            boolean saved = result == InsertResult.SAVED;
             if (saved) {
                 request.acknowledgedKeys.add(key);
             }
