@@ -2,19 +2,25 @@ package org.zinder.zircon.cli;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.zinder.zircon.core.membership.SignedBulletin;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.config.SystemPaths;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.identity.BulletinFile;
-import org.zinder.zircon.node.identity.Invite;
-import org.zinder.zircon.node.identity.InviteField;
-import org.zinder.zircon.node.identity.PrivateFiles;
+import org.zinder.zircon.node.identity.BulletinIssuer;
+import org.zinder.zircon.node.identity.InvalidIdentityException;
+import org.zinder.zircon.node.identity.InviteRegistry;
 import org.zinder.zircon.node.identity.SeedInvites;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,9 +29,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code zircon network}: the offline work of a network's authority. */
-@Command(description = "Create a network and its invites. Works offline.", synopsisSubcommandLabel = "COMMAND")
+@Command(
+        description = "Create and change a network and its invites. Works offline.",
+        synopsisSubcommandLabel = "COMMAND")
 final class NetworkCommand {
-    private static final int ID_PREFIX_LENGTH = 12;
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -48,54 +55,16 @@ final class NetworkCommand {
                             description = "Copies of each chunk: 4, 8 or 12. Default: ${DEFAULT-VALUE}.")
                     int replicaCount)
             throws IOException {
-        List<InetSocketAddress> seedAddresses =
-                seeds.stream().map(Addresses::parseUnresolved).toList();
-        List<String> hosts =
-                seedAddresses.stream().map(InetSocketAddress::getHostString).toList();
-        if (hosts.stream().anyMatch(NetUtil::isValidIpV4Address)
-                && hosts.stream().anyMatch(NetUtil::isValidIpV6Address)) {
-            throw new IllegalArgumentException(
-                    "--seed mixes IPv4 and IPv6 addresses, but all nodes of a network must use one address family");
-        }
+        List<InetSocketAddress> seedAddresses = parseSeeds(seeds);
         SeedInvites seedInvites = new SeedInvites(Authority.create(directory, seedAddresses, replicaCount), directory);
         seedInvites.createFiles();
-        for (InetSocketAddress seed : seedAddresses) {
-            spec.commandLine()
-                    .getErr()
-                    .printf("Run the seed %s with the invite %s%n", Addresses.format(seed), seedInvites.getFile(seed));
-        }
+        seedAddresses.forEach(seed -> printSeedInvite(seed, seedInvites.getFile(seed)));
         spec.commandLine()
                 .getErr()
                 .printf(
                         "Created a network. Keep %s secret and back it up.%n"
                                 + "Next: zircon network invite %s --role volunteer --count 16%n",
                         directory.resolve(Authority.KEY_FILE_NAME), directory);
-    }
-
-    @Command(name = "bulletin", description = "Sign the network's current revocations and settings.")
-    void signBulletin(
-            @Parameters(paramLabel = "DIR", description = "The authority's directory.") Path directory,
-            @Option(
-                            names = "--node-count",
-                            paramLabel = "N",
-                            description = "The number of volunteers that are online by day, after a permanent loss.")
-                    @Nullable
-                    Integer nodeCount,
-            @Option(
-                            names = {"-o", "--output"},
-                            paramLabel = "FILE",
-                            required = true,
-                            description = "The file to write, for 'zircon announce'.")
-                    Path outputFile)
-            throws IOException {
-        SignedBulletin signed = Authority.load(directory)
-                .issueBulletin(directory, bulletin -> nodeCount == null ? bulletin : bulletin.withNodeCount(nodeCount));
-        BulletinFile.write(outputFile, signed.encoded());
-        spec.commandLine()
-                .getErr()
-                .printf(
-                        "Signed bulletin %d. Next, on any node: zircon announce %s%n",
-                        signed.content().sequence(), outputFile);
     }
 
     @Command(name = "invite", description = "Write new invites to DIR/invites and print their paths, one per line.")
@@ -113,17 +82,164 @@ final class NetworkCommand {
                             paramLabel = "N",
                             defaultValue = "1",
                             description = "Number of invites. Default: ${DEFAULT-VALUE}.")
-                    int count)
+                    int count,
+            @Option(
+                            names = "--label",
+                            paramLabel = "TEXT",
+                            defaultValue = "",
+                            description = "A note for 'zircon network list', such as the recipient. It stays in DIR.")
+                    String label,
+            @Option(
+                            names = "--home",
+                            paramLabel = "LINK",
+                            description = "The link at which a reader or publisher starts to browse.")
+                    @Nullable
+                    String home)
             throws IOException {
-        Authority authority = Authority.load(directory);
-        byte[] seedIdentities = new SeedInvites(authority, directory).readIdentities();
-        Path inviteDirectory = directory.resolve("invites");
-        PrivateFiles.createDirectories(inviteDirectory);
-        for (Invite invite : authority.mintInvites(role, count)) {
-            String idPrefix = invite.getMember().id().toString().substring(0, ID_PREFIX_LENGTH);
-            Path file = inviteDirectory.resolve(role.name().toLowerCase(Locale.ROOT) + "-" + idPrefix + ".invite");
-            invite.withField(InviteField.SEED_IDENTITIES, seedIdentities).write(file);
-            spec.commandLine().getOut().println(file);
+        new InviteRegistry(directory)
+                .createInvites(
+                        role,
+                        count,
+                        SystemPaths.requireDecodable(label, "--label"),
+                        home == null ? null : parseHomeLink(home))
+                .forEach(spec.commandLine().getOut()::println);
+    }
+
+    @Command(name = "list", description = "Print the id, role, state and label of each invite, separated by tabs.")
+    void listInvites(@Parameters(paramLabel = "DIR", description = "The authority's directory.") Path directory)
+            throws IOException {
+        Bulletin bulletin = Authority.load(directory).getBulletin();
+        for (InviteRegistry.Entry entry : new InviteRegistry(directory).listEntries()) {
+            String state = bulletin.isRevoked(entry.id()) ? "revoked" : "valid";
+            spec.commandLine()
+                    .getOut()
+                    .println(String.join("\t", entry.id().toString(), entry.getRoleName(), state, entry.label()));
         }
+    }
+
+    @Command(
+            name = "revoke",
+            description =
+                    "Revoke invites for good. Revoking a publisher also replaces the stamp key, and prints the paths of the other publishers' new invites.")
+    void revokeInvites(
+            @Parameters(index = "0", paramLabel = "DIR", description = "The authority's directory.") Path directory,
+            @Parameters(
+                            index = "1..*",
+                            arity = "1..*",
+                            paramLabel = "INVITE_FILE|ID",
+                            description = "An invite's file, or at least 12 digits of its id.")
+                    List<String> filesOrIds)
+            throws IOException {
+        InviteRegistry registry = new InviteRegistry(directory);
+        List<InviteRegistry.Entry> entries = new ArrayList<>();
+        for (String fileOrId : filesOrIds) {
+            entries.add(registry.resolveEntry(fileOrId));
+        }
+        printNewInvites(new BulletinIssuer(directory).issueBulletin(BulletinIssuer.Changes.ofRevocations(entries)));
+        spec.commandLine()
+                .getErr()
+                .printf(
+                        "Recorded the revocation. No node knows of it yet.%nNext: zircon network bulletin %s -o FILE%n",
+                        directory);
+    }
+
+    @Command(name = "bulletin", description = "Sign the network's current revocations and settings.")
+    void signBulletin(
+            @Parameters(paramLabel = "DIR", description = "The authority's directory.") Path directory,
+            @Option(
+                            names = "--seed",
+                            paramLabel = "HOST:PORT",
+                            split = ",",
+                            description = "Replace all seeds. Repeat it for each seed, including those that stay.")
+                    @Nullable
+                    List<String> seeds,
+            @Option(
+                            names = "--node-count",
+                            paramLabel = "N",
+                            description =
+                                    "After a permanent loss of nodes: the most volunteers and publishers that are now online at once.")
+                    @Nullable
+                    Integer nodeCount,
+            @Option(
+                            names = "--replace-stamp-key",
+                            description =
+                                    "Stop all current publisher invites from publishing, and print the paths of new ones.")
+                    boolean replacesStampKey,
+            @Option(
+                            names = {"-o", "--output"},
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "The file to write, for 'zircon announce'.")
+                    Path outputFile)
+            throws IOException {
+        requireReplaceable(outputFile);
+        BulletinIssuer.Result result = new BulletinIssuer(directory)
+                .issueBulletin(new BulletinIssuer.Changes(
+                        List.of(), replacesStampKey, seeds == null ? List.of() : parseSeeds(seeds), nodeCount));
+        printNewInvites(result);
+        BulletinFile.write(outputFile, result.bulletin().encoded());
+        spec.commandLine()
+                .getErr()
+                .printf(
+                        "Signed bulletin %d.%nNext, on any node: zircon announce %s%n",
+                        result.bulletin().content().sequence(), outputFile);
+    }
+
+    private static List<InetSocketAddress> parseSeeds(List<String> seeds) {
+        List<InetSocketAddress> addresses =
+                seeds.stream().map(Addresses::parseUnresolved).toList();
+        List<String> hosts =
+                addresses.stream().map(InetSocketAddress::getHostString).toList();
+        if (hosts.stream().anyMatch(NetUtil::isValidIpV4Address)
+                && hosts.stream().anyMatch(NetUtil::isValidIpV6Address)) {
+            throw new IllegalArgumentException(
+                    "--seed mixes IPv4 and IPv6 addresses, but all nodes of a network must use one address family");
+        }
+        return addresses;
+    }
+
+    private static FileLink parseHomeLink(String text) {
+        LinkTarget target = LinkTarget.parse(text);
+        if (!target.path().isEmpty()) {
+            throw new IllegalArgumentException("--home takes a link without a path");
+        }
+        return target.link();
+    }
+
+    /** A mistyped path must not destroy a key or an invite. */
+    private static void requireReplaceable(Path outputFile) throws IOException {
+        if (outputFile.toAbsolutePath().getParent() instanceof Path parent && !Files.isDirectory(parent)) {
+            throw new NoSuchFileException(parent.toString());
+        }
+        if (Files.exists(outputFile) && !isEmptyOrBulletin(outputFile)) {
+            throw new IllegalArgumentException(outputFile + " exists and is not a bulletin; choose another -o");
+        }
+    }
+
+    private static boolean isEmptyOrBulletin(Path file) throws IOException {
+        try {
+            return Files.isRegularFile(file)
+                    && (Files.size(file) == 0 || BulletinFile.read(file).getSizeBytes() > 0);
+        } catch (InvalidIdentityException _) {
+            return false;
+        }
+    }
+
+    private void printNewInvites(BulletinIssuer.Result result) {
+        PrintWriter notes = spec.commandLine().getErr();
+        result.seedInvites().forEach(this::printSeedInvite);
+        if (!result.publisherInvites().isEmpty()) {
+            notes.println("The stamp key is replaced. Each publisher must restart with its new invite:");
+            result.publisherInvites().forEach(spec.commandLine().getOut()::println);
+        }
+        for (InviteRegistry.Entry entry : result.publishersWithoutFile()) {
+            notes.printf(
+                    "The invite file of publisher %s is missing, so mint a new invite for it.%n",
+                    (entry.id() + " " + entry.label()).strip());
+        }
+    }
+
+    private void printSeedInvite(InetSocketAddress seed, Path inviteFile) {
+        spec.commandLine().getErr().printf("Run the seed %s with the invite %s%n", Addresses.format(seed), inviteFile);
     }
 }

@@ -24,6 +24,11 @@ final class StatusText {
                 report.ready() ? "ready" : "not ready",
                 report.role(),
                 formatUptime(report.uptimeSeconds())));
+        lines.add(formatRow(
+                "Version",
+                "%s, %s",
+                report.version(),
+                report.bulletinSequence() == 0 ? "no bulletin" : "bulletin " + report.bulletinSequence()));
         lines.add(formatRow("Network", "about %,d nodes; %s", report.networkSize(), describeReachability(report)));
         lines.add(formatRow(
                 "Links",

@@ -3,9 +3,9 @@ package org.zinder.zircon.cli;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import org.zinder.zircon.node.config.SystemPaths;
+import org.zinder.zircon.node.runtime.StatusReport;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExecutionException;
@@ -115,12 +115,11 @@ public final class ZirconCommand {
         return subcommands;
     }
 
-    /** Reads the version from the manifest of the executable JAR. */
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = ZirconCommand.class.getPackage().getImplementationVersion();
-            return new String[] {"zircon " + Objects.requireNonNullElse(version, "(development build)")};
+
+            return new String[] {"zircon " + StatusReport.getReleaseVersion()};
         }
     }
 }

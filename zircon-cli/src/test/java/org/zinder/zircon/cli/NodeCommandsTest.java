@@ -207,7 +207,7 @@ class NodeCommandsTest {
         return arguments;
     }
 
-    private static Result runCommand(Object... values) {
+    static Result runCommand(Object... values) {
         String[] arguments = Arrays.stream(values).map(String::valueOf).toArray(String[]::new);
         StringWriter stdout = new StringWriter();
         StringWriter stderr = new StringWriter();
@@ -218,7 +218,7 @@ class NodeCommandsTest {
         return new Result(exitCode, stdout.toString(), stderr.toString());
     }
 
-    private record Result(int exitCode, String stdout, String stderr) {
+    record Result(int exitCode, String stdout, String stderr) {
         void assertFailure(int expectedExitCode, String expectedText) {
             assertThat(stderr)
                     .hasLineCount(1)

@@ -1,6 +1,7 @@
 package org.zinder.zircon.core;
 
 import java.util.Map;
+import org.zinder.zircon.core.membership.MembershipStatus;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Role;
@@ -24,6 +25,7 @@ public record NodeStatus(
         int networkSize,
         boolean networkIntact,
         boolean inviteConflict,
+        MembershipStatus membership,
         StorageStatus storage,
         Map<String, Long> counters) {
 

@@ -94,13 +94,18 @@ public final class ProtocolNode {
         tunnels.start(initialState.guards(), savedSizeHistory.peak());
     }
 
-    /** See {@link BulletinGossip#offerBulletin}. */
-    public boolean announceBulletin(Opaque signedBulletin) {
-        return bulletins.offerBulletin(signedBulletin);
+    /** See {@link BulletinGossip#offerBulletin}. It may precede {@link #start}. */
+    public void offerBulletin(Opaque signedBulletin) {
+        bulletins.offerBulletin(signedBulletin);
     }
 
-    public Bulletin getBulletin() {
-        return bulletins.getBulletin();
+    /** See {@link BulletinGossip#announceBulletin}. */
+    public void announceBulletin(Opaque signedBulletin) {
+        bulletins.announceBulletin(signedBulletin);
+    }
+
+    public @Nullable Opaque findSignedBulletin() {
+        return bulletins.findEncodedBulletin();
     }
 
     /** Opens a session for one file. */
@@ -130,6 +135,7 @@ public final class ProtocolNode {
                 ring.getNetworkSize(),
                 ring.isNetworkIntact(),
                 peers.hasInviteConflict(),
+                bulletins.getStatus(),
                 storageStatus,
                 counters.toMap());
     }

@@ -8,6 +8,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.TrustPolicy;
 
 /** The operations that need this node's keys or the authority's public keys. */
 public interface Cryptography {
@@ -33,7 +34,21 @@ public interface Cryptography {
     /** Signs {@code key} with the publishers' shared key. Only a {@link Role#PUBLISHER} may call this. */
     Opaque createStamp(ChunkKey key);
 
+    /** Whether the current stamp key signed {@code key}. */
     boolean verifyStamp(ChunkKey key, Opaque stamp);
+
+    /** Whether a replaced stamp key signed {@code key}. That key may have leaked, so this alone admits no chunk. */
+    boolean verifyRetiredStamp(ChunkKey key, Opaque stamp);
+
+    /** Returns this node's statement that it holds the chunk with {@code key}. */
+    Opaque signPossession(ChunkKey key);
+
+    /** The volunteer or publisher that returned {@code proof} from {@link #signPossession}, or null if none did. */
+    @Nullable
+    Member verifyPossession(ChunkKey key, Opaque proof);
+
+    /** From now on no proof of a revoked member is valid, and the stamp keys are those of {@code policy}. */
+    void setTrustPolicy(TrustPolicy policy);
 
     boolean verifyAuthoritySignature(byte[] message, byte[] signature);
 

@@ -12,8 +12,11 @@ import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.BulletinMessage;
 import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
@@ -31,6 +34,7 @@ public final class BulletinGossip {
     private final Map<Peer, Integer> sentSequences = new HashMap<>(0);
 
     private @Nullable SignedBulletin newest;
+    private MembershipStatus status = MembershipStatus.INITIAL;
     private long nextRequestAtNanos;
 
     /** {@code listener} receives each bulletin that becomes the newest. */
@@ -50,21 +54,33 @@ public final class BulletinGossip {
         return newest == null ? null : newest.encoded();
     }
 
+    public MembershipStatus getStatus() {
+        return status;
+    }
+
     /**
-     * Adopts and spreads {@code encoded} if it is newer, and returns whether it is now the newest bulletin.
+     * Adopts and spreads {@code encoded} if it is newer than this node's bulletin.
      *
      * @throws IllegalArgumentException if the authority did not sign it
      */
-    public boolean offerBulletin(Opaque encoded) {
-        SignedBulletin offered = SignedBulletin.verify(encoded, host.cryptography()::verifyAuthoritySignature);
-        Bulletin content = offered.content();
-        if (content.sequence() > getBulletin().sequence()) {
-            newest = offered;
-            listener.accept(content);
-            peers.refuseMembers(content.revocations()::contains, new BulletinMessage.BulletinCopy(encoded));
-            peers.advertiseBulletin(content.sequence());
+    public void offerBulletin(Opaque encoded) {
+        adoptIfNewer(verifyBulletin(encoded));
+    }
+
+    /**
+     * Like {@link #offerBulletin}, for the operator: it also throws if {@code encoded} is outdated or would undo a
+     * revocation. Between nodes only the sequence number counts, so that all of them agree.
+     */
+    public void announceBulletin(Opaque encoded) {
+        SignedBulletin announced = verifyBulletin(encoded);
+        Bulletin content = announced.content();
+        boolean isSuccessor = content.sequence() > getBulletin().sequence() && content.isExtensionOf(getBulletin());
+        if (!isSuccessor && !announced.equals(newest)) {
+            throw new IllegalArgumentException("bulletin " + content.sequence() + " does not follow from bulletin "
+                    + getBulletin().sequence() + ", which the node has; if it is the authority's newest, copy bulletin "
+                    + getBulletin().sequence() + " to DIR/bulletin and repeat the change");
         }
-        return encoded.equals(findEncodedBulletin());
+        adoptIfNewer(announced);
     }
 
     public void onPeerChanged(Peer peer) {
@@ -86,6 +102,32 @@ public final class BulletinGossip {
                 }
             }
         }
+    }
+
+    private SignedBulletin verifyBulletin(Opaque encoded) {
+        return SignedBulletin.verify(encoded, host.cryptography()::verifyAuthoritySignature);
+    }
+
+    private void adoptIfNewer(SignedBulletin offered) {
+        Bulletin content = offered.content();
+        if (content.sequence() <= getBulletin().sequence()) {
+            return;
+        }
+        newest = offered;
+        host.cryptography().setTrustPolicy(content);
+        Member self = peers.getSelf();
+        status = new MembershipStatus(
+                content.sequence(),
+                content.isRevoked(self.id()),
+                self.role() == Role.PUBLISHER && !createsValidStamps());
+        listener.accept(content);
+        peers.refuseMembers(content::isRevoked, new BulletinMessage.BulletinCopy(offered.encoded()));
+        peers.advertiseBulletin(content.sequence());
+    }
+
+    private boolean createsValidStamps() {
+        ChunkKey anyKey = new ChunkKey(0, 0, 0, 0);
+        return host.cryptography().verifyStamp(anyKey, host.cryptography().createStamp(anyKey));
     }
 
     private void sendBulletin(Peer peer) {
@@ -119,7 +161,7 @@ public final class BulletinGossip {
     }
 
     private boolean hasNewerBulletin(Peer peer) {
-        return peer.getStatus() instanceof PeerStatus status
-                && status.bulletinSequence() > getBulletin().sequence();
+        return peer.getStatus() instanceof PeerStatus peerStatus
+                && peerStatus.bulletinSequence() > getBulletin().sequence();
     }
 }

@@ -1,7 +1,7 @@
 package org.zinder.zircon.core.membership;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.NodeId;
@@ -19,22 +19,24 @@ public final class RevocationList {
         this.sortedLocations = locations.sorted().distinct().toArray();
     }
 
-    static RevocationList read(ByteBuffer buffer) {
-        int count = Short.toUnsignedInt(buffer.getShort());
-        return new RevocationList(LongStream.range(0, count).map(_ -> buffer.getLong()));
+    static RevocationList of(List<Long> locations) {
+        return new RevocationList(locations.stream().mapToLong(Long::longValue));
     }
 
-    void write(ByteBuffer buffer) {
-        buffer.putShort((short) sortedLocations.length);
-        Arrays.stream(sortedLocations).forEach(buffer::putLong);
+    List<Long> listLocations() {
+        return Arrays.stream(sortedLocations).boxed().toList();
     }
 
     RevocationList with(NodeId id) {
         return new RevocationList(LongStream.concat(Arrays.stream(sortedLocations), LongStream.of(id.location())));
     }
 
-    public boolean contains(NodeId id) {
-        return Arrays.binarySearch(sortedLocations, id.location()) >= 0;
+    boolean contains(NodeId id) {
+        return containsLocation(id.location());
+    }
+
+    boolean containsAll(RevocationList other) {
+        return Arrays.stream(other.sortedLocations).allMatch(this::containsLocation);
     }
 
     public int size() {
@@ -49,5 +51,9 @@ public final class RevocationList {
     @Override
     public int hashCode() {
         return Arrays.hashCode(sortedLocations);
+    }
+
+    private boolean containsLocation(long location) {
+        return Arrays.binarySearch(sortedLocations, location) >= 0;
     }
 }

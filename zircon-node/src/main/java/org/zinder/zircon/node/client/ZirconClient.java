@@ -60,7 +60,7 @@ public final class ZirconClient {
 
     /** Throws {@link IllegalArgumentException} if the node finds {@code signedBulletin} forged or outdated. */
     public void announceBulletin(Opaque signedBulletin) throws IOException {
-        ApiRequest request = new ApiRequest(endpoint, "POST", "/v1/bulletins");
+        ApiRequest request = new ApiRequest(endpoint, "PUT", "/v1/bulletin");
         request.sendBody(
                 new ByteArrayInputStream(BulletinFile.toText(signedBulletin).getBytes(UTF_8)));
         request.receiveBody().close();

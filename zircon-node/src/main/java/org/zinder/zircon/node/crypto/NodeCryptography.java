@@ -3,6 +3,8 @@ package org.zinder.zircon.node.crypto;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
@@ -12,26 +14,33 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.TrustPolicy;
 import org.zinder.zircon.node.identity.Credentials;
 import org.zinder.zircon.node.identity.SigningKey;
+import org.zinder.zircon.node.identity.VerifyingKey;
 
 /** The cryptography of a real node. Its own methods are safe for any thread; what they return belongs to one thread. */
 public final class NodeCryptography implements Cryptography {
     public static final int OFFER_SIZE_BYTES = TunnelHandshake.OFFER_SIZE_BYTES;
     public static final int ENDORSED_OFFER_SIZE_BYTES = TunnelHandshake.ENDORSED_OFFER_SIZE_BYTES;
     public static final int ADDRESS_PROOF_SIZE_BYTES = MemberProof.SIZE_BYTES;
+    public static final int POSSESSION_PROOF_SIZE_BYTES = MemberProof.SIZE_BYTES;
     public static final int ANSWER_SIZE_BYTES = TunnelHandshake.ANSWER_SIZE_BYTES;
 
     /** What sealing adds to the padded size of a tunnel message. */
     public static final int FRAME_OVERHEAD_BYTES = FrameCipher.OVERHEAD_BYTES;
 
     private static final byte[] ADDRESS_DOMAIN = "zircon 2 address\0".getBytes(US_ASCII);
+    private static final byte[] POSSESSION_DOMAIN = "zircon 2 chunk possession\0".getBytes(US_ASCII);
     private static final byte[] STAMP_DOMAIN = "zircon 1 chunk stamp\0".getBytes(US_ASCII);
 
-    private final Credentials credentials;
+    private volatile Credentials credentials;
+    /** Oldest first. The last is the current one. */
+    private volatile List<VerifyingKey> stampKeys;
 
     public NodeCryptography(Credentials credentials) {
         this.credentials = credentials;
+        this.stampKeys = List.of(credentials.getStampVerifyingKey());
     }
 
     @Override
@@ -60,6 +69,11 @@ public final class NodeCryptography implements Cryptography {
         return signer != null && signer.id().equals(contact.id()) && signer.color() == contact.color();
     }
 
+    /** Whether other nodes accept the stamps of this node. */
+    public boolean hasCurrentStampKey() {
+        return credentials.hasStampKey(stampKeys.getLast());
+    }
+
     @Override
     public Opaque createStamp(ChunkKey key) {
         SigningKey stampKey = credentials
@@ -70,7 +84,33 @@ public final class NodeCryptography implements Cryptography {
 
     @Override
     public boolean verifyStamp(ChunkKey key, Opaque stamp) {
-        return credentials.getStampVerifyingKey().verify(createStampMessage(key), stamp.getBytes());
+        return stampKeys.getLast().verify(createStampMessage(key), stamp.getBytes());
+    }
+
+    @Override
+    public boolean verifyRetiredStamp(ChunkKey key, Opaque stamp) {
+        List<VerifyingKey> keys = stampKeys;
+        return keys.subList(0, keys.size() - 1).stream()
+                .anyMatch(retired -> retired.verify(createStampMessage(key), stamp.getBytes()));
+    }
+
+    @Override
+    public Opaque signPossession(ChunkKey key) {
+        return Opaque.of(MemberProof.create(credentials, createPossessionMessage(key)));
+    }
+
+    @Override
+    public @Nullable Member verifyPossession(ChunkKey key, Opaque proof) {
+        return MemberProof.verify(credentials, createPossessionMessage(key), proof.getBytes());
+    }
+
+    @Override
+    public void setTrustPolicy(TrustPolicy policy) {
+        stampKeys = Stream.concat(
+                        Stream.of(credentials.getStampVerifyingKey()),
+                        policy.stampKeys().stream().map(key -> VerifyingKey.decode(key.getBytes())))
+                .toList();
+        credentials = credentials.withRevocations(policy::isRevoked);
     }
 
     private static byte[] createAddressMessage(InetSocketAddress address) {
@@ -81,6 +121,10 @@ public final class NodeCryptography implements Cryptography {
     @Override
     public boolean verifyAuthoritySignature(byte[] message, byte[] signature) {
         return credentials.getAuthorityKey().verify(message, signature);
+    }
+
+    private static byte[] createPossessionMessage(ChunkKey key) {
+        return Arrays.concatenate(POSSESSION_DOMAIN, key.toBytes());
     }
 
     private static byte[] createStampMessage(ChunkKey key) {

@@ -10,7 +10,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.node.http.server.HttpListener;
@@ -96,11 +97,13 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /**
-     * Adds {@code POST /v1/bulletins}. {@code announcer} returns whether its argument is now the node's newest bulletin,
-     * and throws {@link IllegalArgumentException} for an invalid one.
+     * Adds {@code /v1/bulletin}. {@code announcer} throws {@link IllegalArgumentException} for a bulletin that the node
+     * refuses.
      */
-    public void addBulletinRoute(Predicate<Opaque> announcer) {
-        router.addRoute(POST, "/v1/bulletins", Access.FULL, new BulletinEndpoint(announcer));
+    public void addBulletinRoutes(Supplier<Optional<Opaque>> newestBulletin, Consumer<Opaque> announcer) {
+        var bulletins = new BulletinEndpoints(newestBulletin, announcer);
+        router.addRoute(GET, "/v1/bulletin", Access.FULL, bulletins::getBulletin);
+        router.addRoute(PUT, "/v1/bulletin", Access.FULL, bulletins::putBulletin);
     }
 
     /** The bound address. */

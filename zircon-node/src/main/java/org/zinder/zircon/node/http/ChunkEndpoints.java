@@ -64,7 +64,7 @@ final class ChunkEndpoints {
     /** {@code PUT /v1/chunks}. */
     void putChunk(Exchange exchange) throws IOException, InterruptedException {
         if (!network.canInsert()) {
-            throw Problem.forbidden("publishing needs a node with a publisher invite");
+            throw Problem.forbidden("publishing needs a node with a publisher invite that holds the current stamp key");
         }
         byte[] bytes = exchange.readBody(Chunk.SIZE_BYTES);
         if (bytes.length != Chunk.SIZE_BYTES) {

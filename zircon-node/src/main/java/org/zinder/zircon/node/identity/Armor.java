@@ -28,7 +28,7 @@ enum Armor {
 
     static final int MAX_TEXT_BYTES = 1 << 20;
 
-    private static final int MAX_PAYLOAD_BYTES = 32_768;
+    private static final int MAX_PAYLOAD_BYTES = 65_536;
     private static final int CHECKSUM_BYTES = 8;
     private static final int LINE_LENGTH = 64;
     private static final Pattern IGNORED = Pattern.compile("[^A-Za-z0-9+/]+");

@@ -10,15 +10,17 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
 
-/** The offline holder of a network's keys, which mints invites. Safe for concurrent threads and processes. */
+/** The offline holder of a network's keys, which mints invites and signs bulletins. Safe for concurrent threads and processes. */
 public final class Authority {
     public static final String KEY_FILE_NAME = "authority.key";
     public static final String BULLETIN_FILE_NAME = "bulletin";
@@ -27,20 +29,23 @@ public final class Authority {
     private final NetworkParameters parameters;
     private final Network network;
     private final SigningKey signingKey;
-    private final SigningKey stampKey;
+    private final SigningKey firstStampKey;
     private final InviteCounter counter;
+    private final @Nullable SignedBulletin bulletin;
 
     private Authority(
             NetworkParameters parameters,
             Network network,
             SigningKey signingKey,
-            SigningKey stampKey,
-            InviteCounter counter) {
+            SigningKey firstStampKey,
+            InviteCounter counter,
+            @Nullable SignedBulletin bulletin) {
         this.parameters = parameters;
         this.network = network;
         this.signingKey = signingKey;
-        this.stampKey = stampKey;
+        this.firstStampKey = firstStampKey;
         this.counter = counter;
+        this.bulletin = bulletin;
     }
 
     /** Creates a network whose keys exist only in this process. {@code replicaCount} is 4, 8 or 12. */
@@ -63,14 +68,20 @@ public final class Authority {
             throw new InvalidIdentityException(
                     directory + " holds no network (" + KEY_FILE_NAME + " is missing); run zircon network init first");
         }
-        return Armor.AUTHORITY.read(
+        Authority initial = Armor.AUTHORITY.read(
                 keyFile,
                 buffer -> new Authority(
                         NetworkParameters.read(buffer),
                         Network.read(buffer),
                         SigningKey.read(buffer),
                         SigningKey.read(buffer),
-                        new AuthorityDirectory(directory)));
+                        new AuthorityDirectory(directory),
+                        null));
+        Path bulletinFile = directory.resolve(BULLETIN_FILE_NAME);
+        return Files.notExists(bulletinFile)
+                ? initial
+                : initial.withBulletin(Armor.BULLETIN.read(
+                        bulletinFile, buffer -> initial.network.verifyBulletin(BulletinFile.readPayload(buffer))));
     }
 
     /** Like {@link #mintInvites} for one invite. */
@@ -96,23 +107,31 @@ public final class Authority {
                 .toList();
     }
 
-    /**
-     * Signs the successor of the bulletin in {@code directory}, as {@code change} returns it, and keeps it there.
-     */
-    public SignedBulletin issueBulletin(Path directory, UnaryOperator<Bulletin> change) throws IOException {
-        Path file = directory.resolve(BULLETIN_FILE_NAME);
-        return new AuthorityDirectory(directory).callWithLock(() -> {
-            Bulletin previous = Files.exists(file)
-                    ? SignedBulletin.verify(BulletinFile.read(file), network.getAuthorityKey()::verify)
-                            .content()
-                    : Bulletin.INITIAL;
-            SignedBulletin signed = SignedBulletin.sign(change.apply(previous.createSuccessor()), signingKey::sign);
-            BulletinFile.write(file, signed.encoded());
-            return signed;
-        });
+    /** The content of the newest bulletin. */
+    public Bulletin getBulletin() {
+        return bulletin == null ? Bulletin.INITIAL : bulletin.content();
     }
 
-    /** The seeds as they were entered, unresolved. */
+    public SignedBulletin signBulletin(Bulletin content) {
+        return SignedBulletin.sign(content, signingKey::sign);
+    }
+
+    /** The authority whose invites carry {@code signed}, its seeds and its stamp key. */
+    public Authority withBulletin(SignedBulletin signed) {
+        List<InetSocketAddress> seeds =
+                signed.content().seeds().stream().map(Seed::address).toList();
+        return new Authority(parameters, network, signingKey, firstStampKey, counter, signed)
+                .withSeeds(seeds.isEmpty() ? getSeeds() : seeds);
+    }
+
+    /** The public key with which the next bulletin can replace the stamp key. */
+    public Opaque getNextStampKey() {
+        return Opaque.of(getStampKey(getBulletin().stampKeys().size() + 1)
+                .getVerifyingKey()
+                .encode());
+    }
+
+    /** The current seeds as they were entered, unresolved. */
     public List<InetSocketAddress> getSeeds() {
         return parameters.seeds();
     }
@@ -124,7 +143,25 @@ public final class Authority {
     private static Authority generate(NetworkParameters parameters, InviteCounter counter) {
         SigningKey signingKey = SigningKey.generate();
         SigningKey stampKey = SigningKey.generate();
-        return new Authority(parameters, Network.create(signingKey, stampKey), signingKey, stampKey, counter);
+        return new Authority(parameters, Network.create(signingKey, stampKey), signingKey, stampKey, counter, null);
+    }
+
+    Authority withSeeds(List<InetSocketAddress> seeds) {
+        return new Authority(
+                new NetworkParameters(seeds, getReplicaCount()), network, signingKey, firstStampKey, counter, bulletin);
+    }
+
+    boolean hasCurrentStampKey(Invite invite) {
+        return invite.getCredentials().hasStampKey(network.getCurrentStampKey(getBulletin()));
+    }
+
+    /** An invite with the identity and home link of {@code outdated}, and the current seeds, bulletin and stamp key. */
+    Invite renewInvite(Invite outdated) {
+        Credentials credentials = outdated.getCredentials();
+        return createInvite(credentials.getEncodedCertificate(), outdated.getMember(), credentials.getSigningKey())
+                .withField(
+                        InviteField.HOME_LINK,
+                        outdated.findField(InviteField.HOME_LINK).orElse(new byte[0]));
     }
 
     boolean hasMinted(Invite invite) {
@@ -137,15 +174,30 @@ public final class Authority {
         VerifyingKey publicKey = memberKey.getVerifyingKey();
         byte[] certificate = Certificates.issueMember(signingKey, publicKey, role, color);
         Member member = new Member(Certificates.computeId(publicKey), role, color);
-        return new Invite(
-                parameters,
-                new Credentials(network, certificate, member, memberKey, role == Role.PUBLISHER ? stampKey : null));
+        return createInvite(certificate, member, memberKey);
+    }
+
+    private Invite createInvite(byte[] certificate, Member member, SigningKey memberKey) {
+        SigningKey stampKey = member.role() == Role.PUBLISHER ? getCurrentStampKey() : null;
+        Invite invite = new Invite(parameters, new Credentials(network, certificate, member, memberKey, stampKey));
+        return bulletin == null
+                ? invite
+                : invite.withField(InviteField.BULLETIN, bulletin.encoded().getBytes());
+    }
+
+    private SigningKey getCurrentStampKey() {
+        return getStampKey(getBulletin().stampKeys().size());
+    }
+
+    /** Later keys derive from the authority's key, so a backup of the key file stays complete. */
+    private SigningKey getStampKey(int index) {
+        return index == 0 ? firstStampKey : signingKey.deriveKey("zircon 1 stamp key " + index);
     }
 
     private void writePayload(ByteBuffer buffer) {
         parameters.write(buffer);
         network.write(buffer);
         signingKey.write(buffer);
-        stampKey.write(buffer);
+        firstStampKey.write(buffer);
     }
 }

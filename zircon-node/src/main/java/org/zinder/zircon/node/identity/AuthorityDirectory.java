@@ -18,6 +18,16 @@ final class AuthorityDirectory implements InviteCounter {
 
     private final Path directory;
 
+    /** Reads and changes files of the directory. */
+    interface Change {
+        void apply() throws IOException;
+    }
+
+    /** A {@link Change} that returns a value. */
+    interface ChangeWithResult<T> {
+        T apply() throws IOException;
+    }
+
     AuthorityDirectory(Path directory) {
         this.directory = directory;
     }
@@ -25,38 +35,36 @@ final class AuthorityDirectory implements InviteCounter {
     void initialize(byte[] keyFileContents) throws IOException {
         PrivateFiles.createDirectories(directory);
         Path keyFile = directory.resolve(Authority.KEY_FILE_NAME);
-        synchronized (PROCESS_LOCK) {
-            try (FileChannel channel = openLockFile()) {
-                channel.lock();
-                if (Files.exists(keyFile)) {
-                    throw new InvalidIdentityException(directory + " already holds a network; use another directory");
-                }
-                PrivateFiles.replace(keyFile, keyFileContents);
+        runWithLock(() -> {
+            if (Files.exists(keyFile)) {
+                throw new InvalidIdentityException(directory + " already holds a network; use another directory");
             }
-        }
+            PrivateFiles.replace(keyFile, keyFileContents);
+        });
     }
 
     @Override
     public long reserve(int count) {
         Path countFile = directory.resolve(COUNT_FILE_NAME);
-        synchronized (PROCESS_LOCK) {
-            try (FileChannel channel = openLockFile()) {
-                channel.lock();
+        try {
+            return callWithLock(() -> {
                 long firstIndex = Files.exists(countFile) ? readCount(countFile) : 0;
                 PrivateFiles.replace(countFile, ((firstIndex + count) + "\n").getBytes(ISO_8859_1));
                 return firstIndex;
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot update " + countFile, e);
-            }
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot update " + countFile, e);
         }
     }
 
-    /** Reads and changes files of the directory. */
-    interface Change<T> {
-        T apply() throws IOException;
+    void runWithLock(Change change) throws IOException {
+        callWithLock(() -> {
+            change.apply();
+            return true;
+        });
     }
 
-    <T> T callWithLock(Change<T> change) throws IOException {
+    <T> T callWithLock(ChangeWithResult<T> change) throws IOException {
         synchronized (PROCESS_LOCK) {
             try (FileChannel channel = openLockFile()) {
                 channel.lock();

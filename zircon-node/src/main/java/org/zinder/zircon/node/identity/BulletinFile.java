@@ -33,7 +33,7 @@ public final class BulletinFile {
         PrivateFiles.replace(file, toText(signedBulletin).getBytes(US_ASCII));
     }
 
-    private static Opaque readPayload(ByteBuffer buffer) {
+    static Opaque readPayload(ByteBuffer buffer) {
         return Opaque.of(Fields.readBytes(buffer, buffer.remaining()));
     }
 }

@@ -5,8 +5,10 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
 
 /** The keys with which one member proves its identity and verifies others. Immutable and safe for any thread. */
@@ -19,19 +21,35 @@ public final class Credentials {
     private final SigningKey signingKey;
     private final @Nullable SigningKey stampSigningKey;
     private final Member member;
+    private final Predicate<NodeId> isRevoked;
 
     Credentials(
             Network network, byte[] certificate, Member member, SigningKey signingKey, @Nullable SigningKey stampKey) {
+        this(network, certificate, member, signingKey, stampKey, _ -> false);
+    }
+
+    private Credentials(
+            Network network,
+            byte[] certificate,
+            Member member,
+            SigningKey signingKey,
+            @Nullable SigningKey stampKey,
+            Predicate<NodeId> isRevoked) {
         this.network = network;
         this.certificate = certificate;
         this.member = member;
+        this.isRevoked = isRevoked;
         this.signingKey = signingKey;
         this.stampSigningKey = stampKey;
     }
 
     /** Builds credentials from untrusted parts, which must belong together. */
     static Credentials validate(
-            Network network, byte[] certificate, SigningKey signingKey, @Nullable SigningKey stampKey) {
+            Network network,
+            byte[] certificate,
+            SigningKey signingKey,
+            @Nullable SigningKey stampKey,
+            VerifyingKey expectedStampKey) {
         CertifiedKey certified;
         try {
             certified = Certificates.verifyMember(certificate, network.getAuthorityKey());
@@ -42,10 +60,15 @@ public final class Credentials {
             throw new InvalidIdentityException("the invite's private key does not match its certificate");
         }
         boolean isPublisher = certified.member().role() == Role.PUBLISHER;
-        if (stampKey == null ? isPublisher : !isPublisher || !isPair(stampKey, network.getStampKey())) {
+        if (stampKey == null ? isPublisher : !isPublisher || !isPair(stampKey, expectedStampKey)) {
             throw new InvalidIdentityException("the invite's stamp key does not match its role or its network");
         }
         return new Credentials(network, certificate, certified.member(), signingKey, stampKey);
+    }
+
+    /** The same credentials, for which the certificate of a revoked member is invalid. */
+    public Credentials withRevocations(Predicate<NodeId> revocations) {
+        return new Credentials(network, certificate, member, signingKey, stampSigningKey, revocations);
     }
 
     public Member getMember() {
@@ -83,8 +106,14 @@ public final class Credentials {
         return network.getAuthorityKey();
     }
 
+    /** The network's first stamp key, which a bulletin may have replaced. */
     public VerifyingKey getStampVerifyingKey() {
         return network.getStampKey();
+    }
+
+    /** Whether this member holds the private key of {@code publicKey}. */
+    public boolean hasStampKey(VerifyingKey publicKey) {
+        return stampSigningKey != null && isPair(stampSigningKey, publicKey);
     }
 
     /** Present for a {@link Role#PUBLISHER} only. */
@@ -99,7 +128,11 @@ public final class Credentials {
 
     /** Like {@link #verify}, for a certificate in DER. */
     public CertifiedKey verifyEncoded(byte[] peerCertificate) throws CertificateException {
-        return Certificates.verifyMember(peerCertificate, network.getAuthorityKey());
+        CertifiedKey certified = Certificates.verifyMember(peerCertificate, network.getAuthorityKey());
+        if (isRevoked.test(certified.member().id())) {
+            throw new CertificateException("the authority has revoked the certificate");
+        }
+        return certified;
     }
 
     Network getNetwork() {

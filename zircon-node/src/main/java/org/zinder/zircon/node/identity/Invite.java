@@ -11,7 +11,10 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Seed;
 
 /** Everything that one member needs to join a network. The format is in docs/formats/invite.md. */
@@ -77,6 +80,15 @@ public final class Invite {
         return seeds;
     }
 
+    /** The link at which the member starts to browse. A volunteer has none. */
+    public Optional<FileLink> findHomeLink() {
+        return findField(InviteField.HOME_LINK).map(FileLink::fromBytes);
+    }
+
+    public Optional<Opaque> findSignedBulletin() {
+        return findField(InviteField.BULLETIN).map(Opaque::of);
+    }
+
     public Optional<byte[]> findField(InviteField field) {
         return Optional.ofNullable(fieldsByTag.get(field.getTag())).map(byte[]::clone);
     }
@@ -113,7 +125,13 @@ public final class Invite {
         SigningKey stampKey = fieldsByTag.remove(InviteField.STAMP_KEY.getTag()) instanceof byte[] encoded
                 ? SigningKey.decode(encoded)
                 : null;
-        return new Invite(parameters, Credentials.validate(network, certificate, signingKey, stampKey), fieldsByTag);
+        Bulletin bulletin = fieldsByTag.get(InviteField.BULLETIN.getTag()) instanceof byte[] signed
+                ? network.verifyBulletin(Opaque.of(signed)).content()
+                : Bulletin.INITIAL;
+        return new Invite(
+                parameters,
+                Credentials.validate(network, certificate, signingKey, stampKey, network.getCurrentStampKey(bulletin)),
+                fieldsByTag);
     }
 
     private static SortedMap<Integer, byte[]> readFields(ByteBuffer buffer) {

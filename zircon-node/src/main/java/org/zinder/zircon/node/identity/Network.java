@@ -2,6 +2,9 @@ package org.zinder.zircon.node.identity;
 
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.SignedBulletin;
+import org.zinder.zircon.core.model.Opaque;
 
 /** The key material that all invites of one network have in common. */
 final class Network {
@@ -46,6 +49,22 @@ final class Network {
 
     VerifyingKey getStampKey() {
         return stampKey;
+    }
+
+    /** The stamp key that is current under {@code bulletin}. */
+    VerifyingKey getCurrentStampKey(Bulletin bulletin) {
+        return bulletin.stampKeys().isEmpty()
+                ? stampKey
+                : VerifyingKey.decode(bulletin.stampKeys().getLast().getBytes());
+    }
+
+    /** Throws {@link InvalidIdentityException} unless this network's authority signed {@code encoded}. */
+    SignedBulletin verifyBulletin(Opaque encoded) {
+        try {
+            return SignedBulletin.verify(encoded, authorityKey::verify);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidIdentityException(String.valueOf(e.getMessage()), e);
+        }
     }
 
     byte[] getAdmissionSecret() {

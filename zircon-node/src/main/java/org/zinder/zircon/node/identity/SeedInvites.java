@@ -5,10 +5,17 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.model.TrustPolicy;
 
 /** The seeds' own invites in an authority's directory. Other invites take the seeds' colors from them. */
 public final class SeedInvites {
@@ -33,22 +40,57 @@ public final class SeedInvites {
 
     /** Writes a volunteer invite for each seed. */
     public void createFiles() throws IOException {
-        PrivateFiles.createDirectories(directory);
-        List<InetSocketAddress> seeds = authority.getSeeds();
-        int colorCount = Math.clamp(seeds.size() / MIN_SEEDS_PER_COLOR, 1, Color.COUNT);
-        for (int index = 0; index < seeds.size(); index++) {
-            authority.mint(Role.VOLUNTEER, Color.ALL.get(index % colorCount)).write(getFile(seeds.get(index)));
+        for (Map.Entry<InetSocketAddress, Invite> minted :
+                mintMissingInvites(List.of(), Bulletin.INITIAL).entrySet()) {
+            minted.getValue().write(getFile(minted.getKey()));
         }
     }
 
     /** Returns the value of {@link InviteField#SEED_IDENTITIES}. A seed without a file stays unidentified. */
     public byte[] readIdentities() throws IOException {
+        return SeedIdentities.encode(listSeeds(Map.of()));
+    }
+
+    /**
+     * Mints, but does not write, an invite for each seed whose own is revoked, and for each without a file that is not
+     * among {@code runningSeeds}. It gets the color that has the fewest seeds.
+     */
+    Map<InetSocketAddress, Invite> mintMissingInvites(List<InetSocketAddress> runningSeeds, TrustPolicy policy)
+            throws IOException {
+        PrivateFiles.createDirectories(directory);
+        List<Color> usedColors = new ArrayList<>();
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        for (Seed seed : listSeeds(Map.of())) {
+            if (seed.identity() instanceof Seed.Identity(NodeId id, Color color) && !policy.isRevoked(id)) {
+                usedColors.add(color);
+            } else if (seed.identity() != null || !runningSeeds.contains(seed.address())) {
+                addresses.add(seed.address());
+            }
+        }
+        int colorCount = Math.clamp(authority.getSeeds().size() / MIN_SEEDS_PER_COLOR, 1, Color.COUNT);
+        Map<InetSocketAddress, Invite> minted = new LinkedHashMap<>();
+        for (InetSocketAddress address : addresses) {
+            Color color = Collections.min(
+                    Color.ALL.subList(0, colorCount),
+                    Comparator.comparingInt(candidate -> Collections.frequency(usedColors, candidate)));
+            usedColors.add(color);
+            minted.put(address, authority.mint(Role.VOLUNTEER, color));
+        }
+        return minted;
+    }
+
+    /** The authority's seeds, identified by {@code minted} or else by their files. */
+    List<Seed> listSeeds(Map<InetSocketAddress, Invite> minted) throws IOException {
         List<Seed> seeds = new ArrayList<>();
         for (InetSocketAddress address : authority.getSeeds()) {
             Path file = getFile(address);
-            seeds.add(new Seed(address, Files.exists(file) ? readIdentity(file) : null));
+            if (minted.get(address) instanceof Invite invite) {
+                seeds.add(new Seed(address, Seed.Identity.of(invite.getMember())));
+            } else {
+                seeds.add(new Seed(address, Files.exists(file) ? readIdentity(file) : null));
+            }
         }
-        return SeedIdentities.encode(seeds);
+        return seeds;
     }
 
     private Seed.Identity readIdentity(Path file) throws IOException {

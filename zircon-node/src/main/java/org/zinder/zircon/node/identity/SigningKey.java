@@ -1,5 +1,7 @@
 package org.zinder.zircon.node.identity;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -7,7 +9,10 @@ import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.crypto.params.HKDFParameters;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** An Ed25519 private key. Bouncy Castle signs 16 times faster than the JDK (journal/cryptography.md). */
@@ -41,6 +46,15 @@ public final class SigningKey {
 
     void write(ByteBuffer buffer) {
         buffer.put(encode());
+    }
+
+    /** Derives an independent key for each {@code label}, with HKDF-SHA-256. */
+    SigningKey deriveKey(String label) {
+        HKDFBytesGenerator generator = new HKDFBytesGenerator(new SHA256Digest());
+        generator.init(new HKDFParameters(encode(), null, label.getBytes(US_ASCII)));
+        byte[] derived = new byte[Ed25519.SECRET_KEY_SIZE];
+        generator.generateBytes(derived, 0, derived.length);
+        return decode(derived);
     }
 
     public byte[] sign(byte[] message) {

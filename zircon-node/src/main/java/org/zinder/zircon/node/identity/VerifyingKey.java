@@ -13,7 +13,7 @@ public final class VerifyingKey {
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code encoded} is a point on the curve. */
-    static VerifyingKey decode(byte[] encoded) {
+    public static VerifyingKey decode(byte[] encoded) {
         return new VerifyingKey(new Ed25519PublicKeyParameters(encoded));
     }
 

@@ -11,6 +11,14 @@ import org.zinder.zircon.node.store.DiskHealth;
 
 /** The conditions that a status report explains to the operator, most serious first. */
 enum Diagnosis {
+    INVITE_REVOKED(
+            "error",
+            "The network's authority has revoked this invite, so no node accepts its links. Ask for a new invite, and"
+                    + " start with it on a new data directory."),
+    STAMP_KEY_REPLACED(
+            "error",
+            "The network's authority has replaced the publishers' stamp key, so this node cannot publish. Ask for the new"
+                    + " copy of its invite, and restart with --invite FILE."),
     INVITE_CONFLICT(
             "error",
             "Another running node uses the same invite. Each node needs its own: stop one of them or ask for a new"
@@ -18,11 +26,13 @@ enum Diagnosis {
     NO_PEERS(
             "error",
             "No seed or known peer answers. Either this machine is offline, a firewall blocks outgoing UDP, the seeds"
-                    + " are down, or the invite belongs to another network."),
+                    + " are down, or the invite belongs to another network. If the seeds have moved, start with"
+                    + " --seed HOST:PORT."),
     CUT_OFF(
             "error",
             "This node sees far fewer nodes than it used to, so it is probably cut off from most of the network. Until"
-                    + " they return it serves what it holds, but confirms no insert and reports nothing as missing."),
+                    + " they return it serves what it holds, but confirms no insert and reports nothing as missing."
+                    + " If they are gone for good, the authority must sign the new size: zircon network bulletin --node-count N."),
     DISK_ERROR(
             "error",
             "The disk under the data directory returns errors or is read-only, so this node stores no new chunks and"
@@ -82,8 +92,11 @@ enum Diagnosis {
         // The size estimate lags behind the links while a network grows.
         int knownSize = Math.max(status.networkSize(), status.links().ring() + 1);
         return switch (this) {
+            case INVITE_REVOKED -> status.membership().revoked();
+            case STAMP_KEY_REPLACED ->
+                status.membership().stampKeyReplaced() && !status.membership().revoked();
             case INVITE_CONFLICT -> status.inviteConflict();
-            case NO_PEERS -> !hasLinks && !isNew;
+            case NO_PEERS -> !hasLinks && !isNew && !status.membership().revoked();
             case CUT_OFF -> isSettled && !status.networkIntact() && status.networkSize() > 0;
             case DISK_ERROR -> disk.failing();
             case UNREADABLE_CHUNKS -> disk.unreadableSlotCount() > 0;

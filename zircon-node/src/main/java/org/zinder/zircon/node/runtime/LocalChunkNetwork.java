@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -25,7 +26,7 @@ import org.zinder.zircon.node.transfer.ChunkNetwork;
 final class LocalChunkNetwork implements ChunkNetwork {
     private final Executor nodeThread;
     private final Supplier<ChunkSession> sessionFactory;
-    private final boolean canInsert;
+    private final BooleanSupplier canInsert;
     private final Predicate<Duration> pauseDetector;
     private final LongSupplier lagNanos;
     private final Session sharedSession;
@@ -40,7 +41,7 @@ final class LocalChunkNetwork implements ChunkNetwork {
             Executor nodeThread,
             Supplier<ChunkSession> sessionFactory,
             Supplier<ChunkSession> sharedSessionSupplier,
-            boolean canInsert,
+            BooleanSupplier canInsert,
             Predicate<Duration> pauseDetector,
             LongSupplier lagNanos) {
         this.nodeThread = nodeThread;
@@ -66,7 +67,7 @@ final class LocalChunkNetwork implements ChunkNetwork {
 
     @Override
     public boolean canInsert() {
-        return canInsert;
+        return canInsert.getAsBoolean();
     }
 
     @Override
@@ -116,7 +117,7 @@ final class LocalChunkNetwork implements ChunkNetwork {
 
         @Override
         public CompletableFuture<InsertResult> insert(Chunk chunk) {
-            if (!canInsert) {
+            if (!canInsert()) {
                 return CompletableFuture.failedFuture(new IllegalStateException("inserting needs a publisher invite"));
             }
             return submit(InsertResult.RETRY_LATER, (session, callback) -> session.insert(chunk, callback));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.storage.StorageStatus;
@@ -16,9 +17,11 @@ import org.zinder.zircon.node.store.DiskHealth;
  * @param role {@code volunteer}, {@code publisher} or {@code reader}
  * @param reachability {@code direct}, {@code hole_punch} or {@code none}
  * @param networkSize the estimated number of ring nodes
+ * @param bulletinSequence the sequence number of the node's newest bulletin, or 0
  * @param counters monotonic event counts by snake_case name
  */
 public record StatusReport(
+        String version,
         boolean ready,
         String role,
         String reachability,
@@ -28,6 +31,7 @@ public record StatusReport(
         int tunnelCount,
         int networkSize,
         boolean networkIntact,
+        int bulletinSequence,
         StorageStatus storage,
         DiskHealth disk,
         Bandwidth bandwidth,
@@ -38,6 +42,7 @@ public record StatusReport(
         Map<String, Long> counters = new TreeMap<>(status.counters());
         counters.put("task_failures", failedTaskCount);
         return new StatusReport(
+                getReleaseVersion(),
                 status.ready(),
                 formatConstant(status.role()),
                 formatConstant(status.reachability()),
@@ -47,10 +52,17 @@ public record StatusReport(
                 status.tunnelCount(),
                 status.networkSize(),
                 status.networkIntact(),
+                status.membership().bulletinSequence(),
                 status.storage(),
                 disk,
                 bandwidth,
                 counters);
+    }
+
+    /** Reads the version from the manifest of the executable JAR. */
+    public static String getReleaseVersion() {
+        return Objects.requireNonNullElse(
+                StatusReport.class.getPackage().getImplementationVersion(), "(development build)");
     }
 
     static String formatConstant(Enum<?> constant) {

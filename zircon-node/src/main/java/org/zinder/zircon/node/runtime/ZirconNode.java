@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.zinder.zircon.core.ProtocolNode;
 import org.zinder.zircon.core.host.ChunkStore;
@@ -62,13 +63,8 @@ public final class ZirconNode implements AutoCloseable {
         if (config.mapsPort()) {
             resources.push(PortMapper.start(transport.getLocalAddress().getPort()));
         }
-        Host host = new Host(
-                loop,
-                new BufferedSecureRandom(),
-                transport,
-                new NodeCryptography(invite.getCredentials()),
-                chunkStore,
-                stateStore);
+        NodeCryptography cryptography = new NodeCryptography(invite.getCredentials());
+        Host host = new Host(loop, new BufferedSecureRandom(), transport, cryptography, chunkStore, stateStore);
         // The seeds stay unresolved, so that each dial looks up a seed's current address.
         NodeSettings settings = new NodeSettings(invite.getMember(), invite.getSeeds(), invite.getReplicaCount())
                 .withPathCacheBytes(config.pathCacheBytes());
@@ -77,7 +73,7 @@ public final class ZirconNode implements AutoCloseable {
                 loop,
                 protocol::openSession,
                 protocol::getSharedSession,
-                role == Role.PUBLISHER,
+                cryptography::hasCurrentStampKey,
                 transport::wasPausedWithin,
                 transport::getLagNanos);
 
@@ -86,9 +82,12 @@ public final class ZirconNode implements AutoCloseable {
 
         loop.runAndWait(() -> {
             startNanos = loop.getNanoTime();
+            invite.findSignedBulletin().ifPresent(protocol::offerBulletin);
             protocol.start();
         });
-        apiServer.addBulletinRoute(bulletin -> loop.callAndWait(() -> protocol.announceBulletin(bulletin)));
+        apiServer.addBulletinRoutes(
+                () -> loop.callAndWait(() -> Optional.ofNullable(protocol.findSignedBulletin())),
+                bulletin -> loop.runAndWait(() -> protocol.announceBulletin(bulletin)));
         apiEndpoint = directory.publishEndpoint(apiServer.getAddress());
     }
 

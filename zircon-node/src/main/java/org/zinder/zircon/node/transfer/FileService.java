@@ -60,7 +60,8 @@ public final class FileService {
             throws IOException {
         if (!network.canInsert()) {
             throw new TransferException(
-                    TransferException.Reason.NOT_PUBLISHER, "publishing needs a node with a publisher invite");
+                    TransferException.Reason.NOT_PUBLISHER,
+                    "publishing needs a node with a publisher invite that holds the current stamp key");
         }
         Upload upload = new Upload(
                 resumeToken == null

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.identity.SigningKey;
 
 class StampTest {
@@ -17,6 +19,39 @@ class StampTest {
     private final Authority authority = TunnelHandshakeTest.createAuthority();
     private final NodeCryptography publisher = createNode(authority, Role.PUBLISHER);
     private final NodeCryptography volunteer = createNode(authority, Role.VOLUNTEER);
+
+    @Test
+    void replacedStampKeyIsRetiredAndItsSuccessorIsCurrent() {
+        Authority successor = authority.withBulletin(
+                authority.signBulletin(Bulletin.INITIAL.createSuccessor().withStampKey(authority.getNextStampKey())));
+        Opaque oldStamp = publisher.createStamp(KEY);
+        Opaque newStamp = createNode(successor, Role.PUBLISHER).createStamp(KEY);
+        assertThat(volunteer.verifyStamp(KEY, newStamp)).isFalse();
+        assertThat(volunteer.verifyRetiredStamp(KEY, oldStamp)).isFalse();
+
+        volunteer.setTrustPolicy(successor.getBulletin());
+
+        assertThat(volunteer.verifyStamp(KEY, newStamp)).isTrue();
+        assertThat(volunteer.verifyStamp(KEY, oldStamp)).isFalse();
+        assertThat(volunteer.verifyRetiredStamp(KEY, oldStamp)).isTrue();
+        assertThat(volunteer.verifyRetiredStamp(KEY, newStamp)).isFalse();
+    }
+
+    @Test
+    void possessionProofNamesItsSignerUntilThatIsRevoked() {
+        Invite holder = authority.mintInvite(Role.VOLUNTEER);
+        Opaque proof = new NodeCryptography(holder.getCredentials()).signPossession(KEY);
+        assertThat(volunteer.verifyPossession(KEY, proof)).isEqualTo(holder.getMember());
+        assertThat(volunteer.verifyPossession(new ChunkKey(1, 2, 3, 5), proof)).isNull();
+        assertThat(volunteer.verifyPossession(
+                        KEY, createNode(authority, Role.READER).signPossession(KEY)))
+                .isNull();
+
+        volunteer.setTrustPolicy(
+                Bulletin.INITIAL.withRevocation(holder.getMember().id()));
+
+        assertThat(volunteer.verifyPossession(KEY, proof)).isNull();
+    }
 
     @Test
     void stampIsValidForItsKeyOnly() {

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.core.NodeStatus;
+import org.zinder.zircon.core.membership.MembershipStatus;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Role;
@@ -30,6 +31,8 @@ class DiagnosisTest {
             VOLUNTEER, 60, 30, 100, DIRECT, no-space,  file_system_full
             VOLUNTEER, 60, 30, 100, DIRECT, bad-slot,  unreadable_chunks
             VOLUNTEER, 60, 30, 100, DIRECT, cut,       cut_off
+            PUBLISHER, 60,  0,   0, NONE,   revoked,   invite_revoked
+            PUBLISHER, 60, 30, 100, DIRECT, old-key,   stamp_key_replaced
             PUBLISHER, 60, 30, 100, DIRECT, conflict,  invite_conflict
             PUBLISHER, 60, 30, 100, DIRECT, no-tunnel, no_tunnels
             """)
@@ -51,6 +54,8 @@ class DiagnosisTest {
                 networkSize,
                 !condition.equals("cut"),
                 condition.equals("conflict"),
+                new MembershipStatus(
+                        1, condition.equals("revoked"), condition.equals("old-key") || condition.equals("revoked")),
                 new StorageStatus(!condition.equals("unsynced"), condition.startsWith("full"), 0, 0, 0, 0),
                 Map.of());
 

@@ -19,7 +19,7 @@ import org.zinder.zircon.node.transfer.ChunkNetwork;
 class LocalChunkNetworkTest {
     private final RecordingSession coreSession = new RecordingSession();
     private final LocalChunkNetwork network =
-            new LocalChunkNetwork(Runnable::run, () -> coreSession, () -> coreSession, true, _ -> false, () -> 0);
+            new LocalChunkNetwork(Runnable::run, () -> coreSession, () -> coreSession, () -> true, _ -> false, () -> 0);
 
     @Test
     void futureReceivesTheAnswerOfTheCore() {

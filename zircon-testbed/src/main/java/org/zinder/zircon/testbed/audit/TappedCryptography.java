@@ -11,8 +11,10 @@ import org.zinder.zircon.core.host.Cryptography.TunnelCipher;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.TrustPolicy;
 
 /** Reports a node's handshakes, and the plaintext of its tunnels, to its current interceptor. */
 record TappedCryptography(Cryptography delegate, Supplier<Interceptor> interceptor) implements Cryptography {
@@ -71,6 +73,26 @@ record TappedCryptography(Cryptography delegate, Supplier<Interceptor> intercept
     @Override
     public boolean verifyStamp(ChunkKey key, Opaque stamp) {
         return delegate.verifyStamp(key, stamp);
+    }
+
+    @Override
+    public boolean verifyRetiredStamp(ChunkKey key, Opaque stamp) {
+        return delegate.verifyRetiredStamp(key, stamp);
+    }
+
+    @Override
+    public Opaque signPossession(ChunkKey key) {
+        return delegate.signPossession(key);
+    }
+
+    @Override
+    public @Nullable Member verifyPossession(ChunkKey key, Opaque proof) {
+        return delegate.verifyPossession(key, proof);
+    }
+
+    @Override
+    public void setTrustPolicy(TrustPolicy policy) {
+        delegate.setTrustPolicy(policy);
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.model.TrustPolicy;
 import org.zinder.zircon.node.crypto.NodeCryptography;
 
 /**
@@ -27,14 +28,15 @@ import org.zinder.zircon.node.crypto.NodeCryptography;
 public final class SimulatedCryptography implements Cryptography {
 
     private final NodeProcess process;
+    private TrustPolicy trustPolicy = Bulletin.INITIAL;
 
     SimulatedCryptography(NodeProcess process) {
         this.process = process;
     }
 
-    /** Stamps {@code chunk} as a publisher would, for preloading stores. */
+    /** Stamps {@code chunk} with the network's first stamp key, for preloading stores. */
     public static StampedChunk stampChunk(Chunk chunk) {
-        return new StampedChunk(chunk, new Stamp(chunk.getKey()));
+        return new StampedChunk(chunk, new Stamp(chunk.getKey(), 0));
     }
 
     /** Signs {@code bulletin} as the authority would. */
@@ -82,8 +84,8 @@ public final class SimulatedCryptography implements Cryptography {
                         || !(answer instanceof Channel channel)
                         || !channel.offer.equals(offer)
                         || !channel.endorsed.exit.equals(channel.exit.id())
-                        || channel.endorsed.middle.role() == Role.READER
-                        || channel.exit.role() == Role.READER) {
+                        || !isTrusted(channel.endorsed.middle)
+                        || !isTrusted(channel.exit)) {
                     return null;
                 }
                 finished = true;
@@ -108,7 +110,7 @@ public final class SimulatedCryptography implements Cryptography {
     @Override
     public boolean verifyAddress(Contact contact, Opaque proof) {
         return proof instanceof AddressProof(Member signer, InetSocketAddress address)
-                && signer.role() != Role.READER
+                && isTrusted(signer)
                 && signer.id().equals(contact.id())
                 && signer.color() == contact.color()
                 && address.equals(contact.address());
@@ -129,17 +131,47 @@ public final class SimulatedCryptography implements Cryptography {
         if (role != Role.PUBLISHER) {
             throw new IllegalStateException("only a publisher has the stamp key, but role is " + role);
         }
-        return new Stamp(key);
+        return new Stamp(key, process.node.getStampKeyIndex());
     }
 
     @Override
     public boolean verifyStamp(ChunkKey key, Opaque stamp) {
-        return stamp instanceof Stamp validStamp && validStamp.key().equals(key);
+        return stamp.equals(new Stamp(key, trustPolicy.stampKeys().size()));
+    }
+
+    @Override
+    public boolean verifyRetiredStamp(ChunkKey key, Opaque stamp) {
+        return stamp instanceof Stamp(ChunkKey stampedKey, int index)
+                && stampedKey.equals(key)
+                && index < trustPolicy.stampKeys().size();
+    }
+
+    @Override
+    public Opaque signPossession(ChunkKey key) {
+        return new PossessionProof(process.node.getMember(), key);
+    }
+
+    @Override
+    public @Nullable Member verifyPossession(ChunkKey key, Opaque proof) {
+        return proof instanceof PossessionProof(Member signer, ChunkKey heldKey)
+                        && heldKey.equals(key)
+                        && isTrusted(signer)
+                ? signer
+                : null;
+    }
+
+    @Override
+    public void setTrustPolicy(TrustPolicy policy) {
+        trustPolicy = policy;
     }
 
     @Override
     public boolean verifyAuthoritySignature(byte[] message, byte[] signature) {
         return Arrays.equals(signature, signAsAuthority(message));
+    }
+
+    private boolean isTrusted(Member signer) {
+        return signer.role() != Role.READER && !trustPolicy.isRevoked(signer.id());
     }
 
     /** A digest stands for the signature, so that no change of a signed message goes unnoticed. */
@@ -154,7 +186,8 @@ public final class SimulatedCryptography implements Cryptography {
         }
     }
 
-    private record Stamp(ChunkKey key) implements Token {
+    /** {@code stampKeyIndex} is the number of stamp keys that preceded the signing one. */
+    private record Stamp(ChunkKey key, int stampKeyIndex) implements Token {
         @Override
         public int getSizeBytes() {
             return StampedChunk.STAMP_SIZE_BYTES;
@@ -165,6 +198,13 @@ public final class SimulatedCryptography implements Cryptography {
         @Override
         public int getSizeBytes() {
             return NodeCryptography.ADDRESS_PROOF_SIZE_BYTES;
+        }
+    }
+
+    private record PossessionProof(Member signer, ChunkKey key) implements Token {
+        @Override
+        public int getSizeBytes() {
+            return NodeCryptography.POSSESSION_PROOF_SIZE_BYTES;
         }
     }
 

@@ -1,6 +1,7 @@
 package org.zinder.zircon.testbed.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.zinder.zircon.testbed.simulation.SimulatedCryptography.signBulletin;
 
 import java.time.Duration;
@@ -41,7 +42,8 @@ class BulletinTest {
 
             network.getNodes().forEach(SimulatedNode::restart);
             assertRefused(network, revoked);
-            assertThat(revoked).allMatch(node -> getSequence(node) == 1);
+            assertThat(revoked)
+                    .allMatch(node -> Networks.getStatus(node).membership().revoked());
             assertThat(Networks.saveChunks(network, network.getNodes().get(30), 5))
                     .hasSize(5);
         }
@@ -53,8 +55,7 @@ class BulletinTest {
             SimulatedNode receiver = network.getNodes().getFirst();
             Bulletin first = Bulletin.INITIAL.createSuccessor().withNodeCount(10_000);
             Bulletin second = first.createSuccessor().withNodeCount(24);
-            assertThat(receiver.getProtocolNode().announceBulletin(signBulletin(second)))
-                    .isTrue();
+            receiver.getProtocolNode().announceBulletin(signBulletin(second));
             byte[] forged = signBulletin(first).getBytes().clone();
             forged[0] = 1;
             List<SimulatedNode> members = network.getRunningNodes();
@@ -66,8 +67,8 @@ class BulletinTest {
             assertThat(members)
                     .allMatch(node ->
                             getSequence(node) == 2 && Networks.getStatus(node).networkIntact());
-            assertThat(receiver.getProtocolNode().announceBulletin(signBulletin(first)))
-                    .isFalse();
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> receiver.getProtocolNode().announceBulletin(signBulletin(first)));
         }
     }
 
@@ -119,6 +120,6 @@ class BulletinTest {
     }
 
     private static int getSequence(SimulatedNode node) {
-        return node.getProtocolNode().getBulletin().sequence();
+        return Networks.getStatus(node).membership().bulletinSequence();
     }
 }

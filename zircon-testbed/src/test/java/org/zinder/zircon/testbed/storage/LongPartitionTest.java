@@ -61,7 +61,8 @@ class LongPartitionTest {
             network.addNode(Role.PUBLISHER);
             network.runUntilReady(Duration.ofMinutes(2));
             assertThat(network.getRunningNodes())
-                    .allMatch(node -> node.getProtocolNode().getBulletin().equals(bulletin))
+                    .allMatch(node ->
+                            node.getProtocolNode().getStatus().membership().bulletinSequence() == 1)
                     .allMatch(archive::insertChunk);
 
             network.partition(archive.drawNodes(16), PartitionDirection.BOTH);

@@ -27,9 +27,11 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.model.TrustPolicy;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
@@ -194,6 +196,26 @@ class LyingNeighborTest {
         @Override
         public boolean verifyStamp(ChunkKey key, Opaque stamp) {
             return delegate.verifyStamp(key, stamp);
+        }
+
+        @Override
+        public boolean verifyRetiredStamp(ChunkKey key, Opaque stamp) {
+            return delegate.verifyRetiredStamp(key, stamp);
+        }
+
+        @Override
+        public Opaque signPossession(ChunkKey key) {
+            return delegate.signPossession(key);
+        }
+
+        @Override
+        public @Nullable Member verifyPossession(ChunkKey key, Opaque proof) {
+            return delegate.verifyPossession(key, proof);
+        }
+
+        @Override
+        public void setTrustPolicy(TrustPolicy policy) {
+            delegate.setTrustPolicy(policy);
         }
 
         @Override

@@ -1,0 +1,146 @@
+package org.zinder.zircon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.cli.NodeCommandsTest.runCommand;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.config.ConfigKey;
+import org.zinder.zircon.node.config.ConfigLoader;
+import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.runtime.ZirconNode;
+
+/** {@code network list}, {@code revoke} and {@code bulletin}, and {@code announce}, as an operator runs them. */
+@Timeout(300)
+class BulletinCommandsTest {
+    private static final String LINK = new FileLink(new ChunkKey(1, 2, 3, 4), new FileKey(5, 6, 7, 8)).toUri();
+
+    @TempDir
+    Path directory;
+
+    private DatagramSocket silentSeed;
+    private Path authority;
+    private Path bulletin;
+
+    @BeforeEach
+    void createNetwork() throws IOException {
+        silentSeed = new DatagramSocket(Addresses.parse("127.0.0.1:0"));
+        authority = initializeNetwork("authority");
+        bulletin = directory.resolve("bulletin.txt");
+    }
+
+    @AfterEach
+    void closeSeed() {
+        silentSeed.close();
+    }
+
+    @Test
+    void listKeepsTheLabelOfADeletedInviteAndRevokeFindsItById() throws IOException {
+        Path file = mintInvite("reader", "--label", "Zia, Ƙasar \"Zinder\"", "--home", "<" + LINK + ">");
+        Invite invite = Invite.read(file);
+        String id = invite.getMember().id().toString();
+        assertThat(invite.findHomeLink().map(FileLink::toUri)).contains(LINK);
+        Files.delete(file);
+
+        runSuccessfully("network", "revoke", authority, id.substring(0, 12).toUpperCase(Locale.ROOT));
+
+        assertThat(runSuccessfully("network", "list", authority).lines())
+                .hasSize(2)
+                .contains(id + "\treader\trevoked\tZia, Ƙasar \"Zinder\"")
+                .anyMatch(line -> line.contains("\tvolunteer\tvalid\tseed 127.0.0.1:"));
+    }
+
+    @Test
+    void badInputExitsWithTwoAndSignsNothing() {
+        String foreignInvite = runSuccessfully("network", "invite", initializeNetwork("other"), "--role", "reader");
+
+        runCommand("network", "revoke", authority, foreignInvite).assertFailure(2, "another network");
+        runCommand("network", "revoke", authority, "0123456789ab").assertFailure(2, "matches 0 invites");
+        runCommand("network", "revoke", authority, mintInvite("reader"), "absent")
+                .assertFailure(2, "neither");
+        runCommand("network", "bulletin", authority, "--node-count", "0", "-o", bulletin)
+                .assertFailure(2, "got 0");
+        runCommand("network", "bulletin", authority, "--seed", "127.0.0.1:0", "-o", bulletin)
+                .assertFailure(2, "port");
+        runCommand("network", "bulletin", authority, "-o", authority.resolve("authority.key"))
+                .assertFailure(2, "not a bulletin");
+        runCommand("network", "bulletin", authority, "-o", directory.resolve("absent/file"))
+                .assertFailure(2, "no such");
+        runCommand("network", "bulletin", directory, "-o", bulletin).assertFailure(2, "holds no network");
+        runCommand("network", "invite", authority, "--role", "volunteer", "--home", LINK)
+                .assertFailure(2, "home link");
+        runCommand("network", "invite", authority, "--role", "reader", "--label", "a\nb")
+                .assertFailure(2, "one line");
+        runCommand("announce", foreignInvite).assertFailure(2, "not a bulletin");
+
+        assertThat(authority.resolve(Authority.BULLETIN_FILE_NAME)).doesNotExist();
+    }
+
+    @Test
+    void nodeKeepsABulletinAndRefusesForeignOlderAndForkedOnes() throws IOException {
+        NodeConfig config = createConfig(mintInvite("reader"), Map.of());
+        Path dataDirectory = config.dataDirectory();
+        Path older = directory.resolve("older.txt");
+        runSuccessfully("network", "bulletin", authority, "-o", older);
+        runSuccessfully("network", "revoke", authority, mintInvite("volunteer"));
+        runSuccessfully("network", "bulletin", authority, "-o", bulletin);
+        try (var _ = ZirconNode.start(config)) {
+            runCommand("announce", bulletin, "--data-dir", dataDirectory).assertFailure(75, "no link");
+        }
+
+        try (var _ = ZirconNode.start(config)) {
+            runCommand("announce", older, "--data-dir", dataDirectory).assertFailure(2, "does not follow");
+            Files.copy(older, authority.resolve(Authority.BULLETIN_FILE_NAME), StandardCopyOption.REPLACE_EXISTING);
+            for (int sequence = 2; sequence <= 4; sequence++) {
+                runSuccessfully("network", "bulletin", authority, "-o", bulletin);
+                runCommand("announce", bulletin, "--data-dir", dataDirectory).assertFailure(2, "does not follow");
+            }
+            runSuccessfully("network", "bulletin", initializeNetwork("other"), "-o", bulletin);
+            runCommand("announce", bulletin, "--data-dir", dataDirectory).assertFailure(2, "not signed by");
+
+            assertThat(runSuccessfully("status", "--data-dir", dataDirectory))
+                    .containsPattern("Version .*, bulletin 3");
+        }
+    }
+
+    private NodeConfig createConfig(Path invite, Map<ConfigKey, String> options) throws IOException {
+        Map<ConfigKey, String> allOptions = new HashMap<>(options);
+        allOptions.putIfAbsent(ConfigKey.LISTEN, "127.0.0.1:0");
+        return new ConfigLoader(directory.resolve(invite.getFileName()), allOptions).load(invite);
+    }
+
+    private Path initializeNetwork(String name) {
+        runSuccessfully("network", "init", directory.resolve(name), "--seed", "127.0.0.1:" + silentSeed.getLocalPort());
+        return directory.resolve(name);
+    }
+
+    private Path mintInvite(String role, Object... options) {
+        return Path.of(runSuccessfully(
+                Stream.concat(Stream.of("network", "invite", authority, "--role", role), Stream.of(options))
+                        .toArray()));
+    }
+
+    private static String runSuccessfully(Object... arguments) {
+        NodeCommandsTest.Result result = runCommand(arguments);
+        assertThat(result.exitCode()).as(result.stderr()).isZero();
+        return result.stdout().strip();
+    }
+}

@@ -1,0 +1,96 @@
+package org.zinder.zircon.core.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.InetSocketAddress;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.model.SizeHistory;
+
+/** The signed part of a bulletin. The format is in docs/formats/bulletin.md. */
+final class BulletinCodec {
+    /** Stands in the position of the color for a seed without an identity. */
+    private static final byte UNIDENTIFIED_SEED = -1;
+
+    private BulletinCodec() {}
+
+    static void write(ByteBuffer buffer, Bulletin bulletin) {
+        buffer.putInt(bulletin.sequence())
+                .putInt(bulletin.statedSize().epoch())
+                .putInt(bulletin.statedSize().peak());
+        writeList(buffer, bulletin.revocations().listLocations(), ByteBuffer::putLong);
+        writeList(buffer, bulletin.stampKeys(), (target, key) -> writeBytes(target, key.getBytes()));
+        writeList(buffer, bulletin.seeds(), BulletinCodec::writeSeed);
+    }
+
+    /** Ignores bytes after the last field, so that this release spreads the bulletins of a later one. */
+    static Bulletin read(ByteBuffer buffer) {
+        try {
+            return new Bulletin(
+                    readNonNegativeInt(buffer),
+                    SizeHistory.of(readNonNegativeInt(buffer), readNonNegativeInt(buffer)),
+                    RevocationList.of(readList(buffer, ByteBuffer::getLong)),
+                    readList(buffer, source -> Opaque.of(readBytes(source))),
+                    readList(buffer, BulletinCodec::readSeed));
+        } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+            throw new IllegalArgumentException("the bulletin has a valid signature but a malformed field", e);
+        }
+    }
+
+    private static void writeSeed(ByteBuffer buffer, Seed seed) {
+        writeBytes(buffer, seed.address().getHostString().getBytes(UTF_8));
+        buffer.putShort((short) seed.address().getPort());
+        if (seed.identity() instanceof Seed.Identity(NodeId id, Color color)) {
+            buffer.put((byte) color.getIndex()).putLong(id.location()).putLong(id.suffix());
+        } else {
+            buffer.put(UNIDENTIFIED_SEED);
+        }
+    }
+
+    private static Seed readSeed(ByteBuffer buffer) {
+        InetSocketAddress address = InetSocketAddress.createUnresolved(
+                new String(readBytes(buffer), UTF_8), Short.toUnsignedInt(buffer.getShort()));
+        byte colorIndex = buffer.get();
+        return new Seed(
+                address,
+                colorIndex == UNIDENTIFIED_SEED
+                        ? null
+                        : new Seed.Identity(new NodeId(buffer.getLong(), buffer.getLong()), Color.ALL.get(colorIndex)));
+    }
+
+    private static <T> void writeList(ByteBuffer buffer, List<T> elements, BiConsumer<ByteBuffer, T> elementWriter) {
+        buffer.putShort((short) elements.size());
+        elements.forEach(element -> elementWriter.accept(buffer, element));
+    }
+
+    private static <T> List<T> readList(ByteBuffer buffer, Function<ByteBuffer, T> elementReader) {
+        int count = Short.toUnsignedInt(buffer.getShort());
+        return Stream.generate(() -> elementReader.apply(buffer)).limit(count).toList();
+    }
+
+    private static void writeBytes(ByteBuffer buffer, byte[] bytes) {
+        buffer.put((byte) bytes.length).put(bytes);
+    }
+
+    private static byte[] readBytes(ByteBuffer buffer) {
+        byte[] bytes = new byte[Byte.toUnsignedInt(buffer.get())];
+        buffer.get(bytes);
+        return bytes;
+    }
+
+    private static int readNonNegativeInt(ByteBuffer buffer) {
+        int value = buffer.getInt();
+        if (value < 0) {
+            throw new IllegalArgumentException("expected a non-negative integer in the bulletin, got " + value);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,199 @@
+package org.zinder.zircon.node.identity;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Role;
+
+/** The invites in an authority's directory, and the list that remembers them after their files have been deleted. */
+public final class InviteRegistry {
+    /** The hexadecimal digits of an id that name an invite's file, and the fewest that select an invite. */
+    private static final int ID_PREFIX_LENGTH = 12;
+
+    private static final int MAX_LABEL_LENGTH = 200;
+    private static final Pattern ID_PREFIX = Pattern.compile("\\p{XDigit}{" + ID_PREFIX_LENGTH + ",32}");
+    private static final Pattern LIST_LINE =
+            Pattern.compile("(\\p{XDigit}{16})(\\p{XDigit}{16})\\s+(volunteer|publisher|reader)\\s*(.*)");
+    private static final Pattern LINE_BREAK_OR_CONTROL = Pattern.compile("\\R|\\p{Cc}");
+    private static final String FILE_SUFFIX = ".invite";
+
+    private final Path directory;
+
+    /** One invite that the authority has minted. */
+    public record Entry(NodeId id, Role role, String label) {
+        public String getRoleName() {
+            return role.name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public InviteRegistry(Path authorityDirectory) {
+        this.directory = authorityDirectory;
+    }
+
+    /** Mints and records {@code count} invites, and returns their files. */
+    public List<Path> createInvites(Role role, int count, String label, @Nullable FileLink homeLink)
+            throws IOException {
+        if (label.length() > MAX_LABEL_LENGTH
+                || LINE_BREAK_OR_CONTROL.matcher(label).find()) {
+            throw new InvalidIdentityException(
+                    "a label is one line of at most " + MAX_LABEL_LENGTH + " characters, without tabs");
+        }
+        if (homeLink != null && role == Role.VOLUNTEER) {
+            throw new InvalidIdentityException(
+                    "a volunteer invite cannot have a home link, since whoever seizes that disk could read the archive; give the volunteer a reader invite too");
+        }
+        Authority authority = Authority.load(directory);
+        byte[] seedIdentities = new SeedInvites(authority, directory).readIdentities();
+        List<Invite> invites = authority.mintInvites(role, count);
+        addEntries(invites.stream()
+                .map(invite -> createEntry(invite, label.strip()))
+                .toList());
+        PrivateFiles.createDirectories(getInviteDirectory());
+        List<Path> files = new ArrayList<>();
+        for (Invite invite : invites) {
+            files.add(getFile(createEntry(invite, label)));
+            invite.withField(InviteField.SEED_IDENTITIES, seedIdentities)
+                    .withField(InviteField.HOME_LINK, homeLink == null ? new byte[0] : homeLink.toBytes())
+                    .write(files.getLast());
+        }
+        return files;
+    }
+
+    /** The recorded invites, oldest first. Those of the seeds and of the first release follow, from their files. */
+    public List<Entry> listEntries() throws IOException {
+        Authority authority = Authority.load(directory);
+        Map<NodeId, Entry> entriesById = new LinkedHashMap<>();
+        Set<Path> recordedFiles = new HashSet<>();
+        for (Entry entry : readEntries()) {
+            entriesById.put(entry.id(), entry);
+            recordedFiles.add(getFile(entry));
+        }
+        SeedInvites seedInvites = new SeedInvites(authority, directory);
+        for (InetSocketAddress seed : authority.getSeeds()) {
+            if (Files.exists(seedInvites.getFile(seed))) {
+                Entry entry = createEntry(
+                        Invite.read(seedInvites.getFile(seed)), "seed " + NetUtil.toSocketAddressString(seed));
+                entriesById.putIfAbsent(entry.id(), entry);
+            }
+        }
+        for (Path file : listInviteFiles()) {
+            if (!recordedFiles.contains(file)) {
+                Entry entry = readEntry(file, authority);
+                entriesById.putIfAbsent(entry.id(), entry);
+            }
+        }
+        return List.copyOf(entriesById.values());
+    }
+
+    /** Selects one invite of this network by its file, or by its id or the start of it. */
+    public Entry resolveEntry(String fileOrId) throws IOException {
+        Path file = Path.of(fileOrId);
+        if (Files.exists(file)) {
+            return readEntry(file, Authority.load(directory));
+        }
+        String prefix = fileOrId.strip().toLowerCase(Locale.ROOT);
+        if (!ID_PREFIX.matcher(prefix).matches()) {
+            throw new InvalidIdentityException("'" + fileOrId + "' is neither a file nor an id of " + ID_PREFIX_LENGTH
+                    + " to 32 hexadecimal digits");
+        }
+        List<Entry> matches = listEntries().stream()
+                .filter(entry -> entry.id().toString().startsWith(prefix))
+                .toList();
+        if (matches.size() != 1) {
+            throw new InvalidIdentityException("the id " + prefix + " matches " + matches.size()
+                    + " invites; 'zircon network list' shows their ids");
+        }
+        return matches.getFirst();
+    }
+
+    /** The file that {@link #createInvites} wrote, which the operator may have deleted. */
+    Path getFile(Entry entry) {
+        return getInviteDirectory()
+                .resolve(
+                        entry.getRoleName() + "-" + entry.id().toString().substring(0, ID_PREFIX_LENGTH) + FILE_SUFFIX);
+    }
+
+    private static Entry readEntry(Path file, Authority authority) throws IOException {
+        Invite invite = Invite.read(file);
+        if (!authority.hasMinted(invite)) {
+            throw new InvalidIdentityException(file + ": the invite belongs to another network");
+        }
+        return createEntry(invite, "");
+    }
+
+    private static Entry createEntry(Invite invite, String label) {
+        return new Entry(invite.getMember().id(), invite.getMember().role(), label);
+    }
+
+    private List<Path> listInviteFiles() throws IOException {
+        if (Files.notExists(getInviteDirectory())) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(getInviteDirectory())) {
+            return files.filter(file -> file.toString().endsWith(FILE_SUFFIX))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private void addEntries(List<Entry> added) throws IOException {
+        new AuthorityDirectory(directory).runWithLock(() -> {
+            String text = Stream.concat(readEntries().stream(), added.stream())
+                    .map(entry -> entry.id() + "\t" + entry.getRoleName() + "\t" + entry.label() + "\n")
+                    .collect(Collectors.joining());
+            PrivateFiles.replace(getListFile(), text.getBytes(UTF_8));
+        });
+    }
+
+    private List<Entry> readEntries() throws IOException {
+        if (Files.notExists(getListFile())) {
+            return List.of();
+        }
+        return new String(Files.readAllBytes(getListFile()), UTF_8)
+                .lines()
+                .filter(line -> !line.isBlank())
+                .map(this::parseEntry)
+                .toList();
+    }
+
+    /** Searching skips the byte order mark that an editor may have added. */
+    private Entry parseEntry(String line) {
+        Matcher fields = LIST_LINE.matcher(line);
+        if (!fields.find()) {
+            throw new InvalidIdentityException(
+                    getListFile() + ": expected an id, a role and a label in UTF-8, got '" + line + "'");
+        }
+        return new Entry(
+                new NodeId(
+                        HexFormat.fromHexDigitsToLong(fields.group(1)), HexFormat.fromHexDigitsToLong(fields.group(2))),
+                Role.valueOf(fields.group(3).toUpperCase(Locale.ROOT)),
+                fields.group(4));
+    }
+
+    private Path getInviteDirectory() {
+        return directory.resolve("invites");
+    }
+
+    private Path getListFile() {
+        return directory.resolve("invites.tsv");
+    }
+}

@@ -1,0 +1,131 @@
+package org.zinder.zircon.node.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.SignedBulletin;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.node.fuzz.Fixtures;
+import org.zinder.zircon.node.identity.BulletinIssuer.Changes;
+import org.zinder.zircon.node.identity.BulletinIssuer.Result;
+
+class BulletinIssuerTest {
+    private static final InetSocketAddress FIRST_SEED = InetSocketAddress.createUnresolved("127.0.0.1", 7000);
+    private static final InetSocketAddress SECOND_SEED = InetSocketAddress.createUnresolved("localhost", 7001);
+    private static final FileLink HOME_LINK = new FileLink(new ChunkKey(1, 2, 3, 4), new FileKey(5, 6, 7, 8));
+
+    @TempDir
+    Path directory;
+
+    private InviteRegistry registry;
+    private BulletinIssuer issuer;
+
+    @BeforeEach
+    void createNetwork() throws IOException {
+        new SeedInvites(Authority.create(directory, List.of(FIRST_SEED), 12), directory).createFiles();
+        registry = new InviteRegistry(directory);
+        issuer = new BulletinIssuer(directory);
+    }
+
+    @Test
+    void revokingAPublisherRenewsOnlyTheOthersAndOnlyOnce() throws IOException {
+        List<Path> files = registry.createInvites(Role.PUBLISHER, 3, "", HOME_LINK);
+        Invite leaked = Invite.read(files.get(0));
+        Invite outdated = Invite.read(files.get(1));
+        InviteRegistry.Entry deleted = registry.resolveEntry(files.get(2).toString());
+        Files.delete(files.get(2));
+
+        Result result = revokeInvite(files.get(0));
+
+        assertThat(result.publisherInvites()).containsExactly(files.get(1));
+        assertThat(result.publishersWithoutFile()).containsExactly(deleted);
+        assertThat(files.get(0)).hasContent(leaked.toText());
+        Invite renewed = Invite.read(files.get(1));
+        assertThat(renewed.getMember()).isEqualTo(outdated.getMember());
+        assertThat(renewed.findHomeLink()).contains(HOME_LINK);
+        assertThat(List.of(leaked, outdated, renewed, createInvite(Role.PUBLISHER)))
+                .map(Authority.load(directory)::hasCurrentStampKey)
+                .containsExactly(false, false, true, true);
+        assertThat(revokeInvite(files.get(0)).bulletin().content().stampKeys()).hasSize(1);
+    }
+
+    @Test
+    void nextBulletinCompletesAnInterruptedRenewal() throws IOException {
+        Path file = registry.createInvites(Role.PUBLISHER, 1, "", null).getFirst();
+        Invite outdated = Invite.read(file);
+        issuer.issueBulletin(new Changes(List.of(), true, List.of(), null));
+        outdated.write(file);
+
+        assertThat(issuer.issueBulletin(Changes.ofRevocations(List.of())).publisherInvites())
+                .containsExactly(file);
+    }
+
+    @Test
+    void laterBulletinsAndNewInvitesCarryAllEarlierChanges() throws IOException {
+        Path volunteer = registry.createInvites(Role.VOLUNTEER, 1, "", null).getFirst();
+        Result first = issuer.issueBulletin(new Changes(List.of(), false, List.of(SECOND_SEED), 500));
+        Member seedMember = Invite.read(first.seedInvites().get(SECOND_SEED)).getMember();
+
+        SignedBulletin second = revokeInvite(volunteer).bulletin();
+
+        List<Seed> expectedSeeds = List.of(new Seed(SECOND_SEED, Seed.Identity.of(seedMember)));
+        assertThat(second.content())
+                .isEqualTo(Bulletin.INITIAL
+                        .createSuccessor()
+                        .withNodeCount(500)
+                        .withSeeds(expectedSeeds)
+                        .createSuccessor()
+                        .withRevocation(Invite.read(volunteer).getMember().id()));
+        Invite reader = createInvite(Role.READER);
+        assertThat(reader.getSeedsWithIdentities()).isEqualTo(expectedSeeds);
+        assertThat(reader.findSignedBulletin()).contains(second.encoded());
+    }
+
+    @Test
+    void revokedSeedGetsANewInvite() throws IOException {
+        InviteRegistry.Entry seed = registry.listEntries().getFirst();
+
+        Result result = issuer.issueBulletin(Changes.ofRevocations(List.of(seed)));
+
+        Member successor = Invite.read(result.seedInvites().get(FIRST_SEED)).getMember();
+        assertThat(successor.id()).isNotEqualTo(seed.id());
+        assertThat(result.bulletin().content().seeds())
+                .containsExactly(new Seed(FIRST_SEED, Seed.Identity.of(successor)));
+    }
+
+    @Test
+    void authorityOfTheFirstReleaseListsAndRevokesItsInvites(@TempDir Path oldDirectory) throws IOException {
+        Files.writeString(oldDirectory.resolve(Authority.KEY_FILE_NAME), InviteTest.readFixture("authority-v1.txt"));
+        Invite invite = Fixtures.readInvite();
+        invite.write(Files.createDirectory(oldDirectory.resolve("invites")).resolve("old.invite"));
+        NodeId id = invite.getMember().id();
+
+        InviteRegistry.Entry entry = new InviteRegistry(oldDirectory).resolveEntry(id.toString());
+        Result result = new BulletinIssuer(oldDirectory).issueBulletin(Changes.ofRevocations(List.of(entry)));
+
+        assertThat(result.bulletin().content().isRevoked(id)).isTrue();
+        assertThat(result.seedInvites()).isEmpty();
+    }
+
+    private Invite createInvite(Role role) throws IOException {
+        return Invite.read(registry.createInvites(role, 1, "", null).getFirst());
+    }
+
+    private Result revokeInvite(Path file) throws IOException {
+        return issuer.issueBulletin(Changes.ofRevocations(List.of(registry.resolveEntry(file.toString()))));
+    }
+}
