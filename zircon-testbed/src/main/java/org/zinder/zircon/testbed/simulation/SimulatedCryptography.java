@@ -131,7 +131,7 @@ public final class SimulatedCryptography implements Cryptography {
         if (role != Role.PUBLISHER) {
             throw new IllegalStateException("only a publisher has the stamp key, but role is " + role);
         }
-        return new Stamp(key, process.node.getStampKeyIndex());
+        return new Stamp(key, process.node.network.getStampKeyIndex(process.node));
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -81,6 +82,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     private BiFunction<SimulatedNode, Host, Host> hostWrapper = (_, host) -> host;
     private ToLongFunction<ChunkKey> chunkCostFunction = _ -> Chunk.SIZE_BYTES;
     private UnaryOperator<NodeSettings> settingsOperator = UnaryOperator.identity();
+    private ToIntFunction<SimulatedNode> stampKeyIndexes = _ -> 0;
     private BitSet cutOffIndices = new BitSet();
     private PartitionDirection partitionDirection = PartitionDirection.BOTH;
 
@@ -150,6 +152,11 @@ public final class SimulatedNetwork implements AutoCloseable {
     /** Sets the bytes that each key costs to store and to repair. Call it before any chunk is stored. */
     public void setChunkCostFunction(ToLongFunction<ChunkKey> chunkCostFunction) {
         this.chunkCostFunction = chunkCostFunction;
+    }
+
+    /** Sets the stamp key that each publisher holds, as the number of keys that preceded it. */
+    public void setStampKeyIndexes(ToIntFunction<SimulatedNode> stampKeyIndexes) {
+        this.stampKeyIndexes = stampKeyIndexes;
     }
 
     public long getChunkCostBytes(ChunkKey key) {
@@ -334,6 +341,10 @@ public final class SimulatedNetwork implements AutoCloseable {
     NodeSettings createSettings(SimulatedNode node, @Nullable List<InetSocketAddress> ownSeeds) {
         return settingsOperator.apply(
                 new NodeSettings(node.getMember(), Objects.requireNonNullElse(ownSeeds, seeds), REPLICA_COUNT));
+    }
+
+    int getStampKeyIndex(SimulatedNode publisher) {
+        return stampKeyIndexes.applyAsInt(publisher);
     }
 
     Host wrapHost(SimulatedNode node, Host host) {

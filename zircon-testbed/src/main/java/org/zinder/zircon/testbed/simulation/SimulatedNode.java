@@ -48,7 +48,6 @@ public final class SimulatedNode {
     private @Nullable ProtocolNode protocolNode;
     private long startNanos;
     private long repairBytes;
-    private int stampKeyIndex;
 
     SimulatedNode(
             SimulatedNetwork network,
@@ -133,11 +132,6 @@ public final class SimulatedNode {
     /** Replaces the network's seeds in this node's invite. */
     public void setSeeds(List<SimulatedNode> seedNodes) {
         seeds = seedNodes.stream().map(SimulatedNode::getAddress).toList();
-    }
-
-    /** Gives this publisher the stamp key that {@code index} others have preceded. */
-    public void setStampKeyIndex(int index) {
-        stampKeyIndex = index;
     }
 
     /** Gives every later process {@code view}, which should delegate to {@link #getChunkStore}, as its store. */
@@ -230,10 +224,6 @@ public final class SimulatedNode {
     @Nullable
     NodeProcess findRunningProcess() {
         return process != null && process.isRunning() ? process : null;
-    }
-
-    int getStampKeyIndex() {
-        return stampKeyIndex;
     }
 
     void addRepairBytes(long byteCount) {

@@ -13,6 +13,14 @@ public final class ReportText {
     public static String formatReport(SimulationReport report) {
         ReportText writer = new ReportText();
         writer.appendSummary(report);
+        if (report.revocation() instanceof RevocationReport revocation) {
+            writer.appendLine(
+                    "Bulletin         at every node after %d s; revoked node unlinked after %d s",
+                    revocation.spreadSeconds(), revocation.linkSeconds());
+            writer.appendLine(
+                    "Old stamp key    stored nothing after %d s; %d of %d inserts left a copy",
+                    revocation.insertSeconds(), revocation.storedInsertCount(), revocation.insertCount());
+        }
         writer.appendLatencies("Whole run", report.latencies());
         writer.appendLatencies("Minute after the fault", report.faultMinuteLatencies());
         writer.appendLatencies("Cut-off readers", report.cutOffLatencies());

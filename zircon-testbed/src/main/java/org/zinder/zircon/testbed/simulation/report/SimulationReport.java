@@ -37,6 +37,7 @@ public record SimulationReport(
         @Nullable Integer faultMinute,
         Map<String, Latency> faultMinuteLatencies,
         Map<String, Latency> cutOffLatencies,
+        @Nullable RevocationReport revocation,
         Traffic traffic,
         Map<String, Long> nodeCounters,
         List<MinuteReport> minutes) {
@@ -44,7 +45,8 @@ public record SimulationReport(
 
     /** Whether the run broke an invariant, or sent a request that the trace check could not follow. */
     public boolean hasViolation() {
-        return falseNotFoundCount + wrongChunkCount + lostChunkCount + linkedFetchCount + untracedRequestCount > 0;
+        return falseNotFoundCount + wrongChunkCount + lostChunkCount + linkedFetchCount + untracedRequestCount > 0
+                || (revocation != null && revocation.hasViolation());
     }
 
     public String toJson() {

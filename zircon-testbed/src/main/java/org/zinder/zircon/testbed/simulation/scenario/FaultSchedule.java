@@ -76,7 +76,7 @@ final class FaultSchedule {
     }
 
     /** During a crowd the fault waits until the caches are warm. */
-    private long getFaultSecond() {
+    long getFaultSecond() {
         long crowdSeconds = Math.min(CROWD_SECONDS, durationSeconds - startSecond);
         return startSecond + (options.scenario().crowdKind == null ? 0 : crowdSeconds / 120 * 60);
     }
@@ -87,7 +87,13 @@ final class FaultSchedule {
             case PARTITION_BY_SITE -> network.partition(drawFifth(true), PartitionDirection.BOTH);
             case PARTITION_RANDOM -> network.partition(drawFifth(false), PartitionDirection.BOTH);
             case PARTITION_ONE_WAY -> network.partition(drawFifth(true), PartitionDirection.INBOUND);
-            case NONE, CRASH_GRADUALLY, PARTITION_LONG, PARTITION_GRADUAL, PARTITION_SHRINKING, DAILY_CYCLE -> {}
+            case NONE,
+                    CRASH_GRADUALLY,
+                    PARTITION_LONG,
+                    PARTITION_GRADUAL,
+                    PARTITION_SHRINKING,
+                    DAILY_CYCLE,
+                    REVOCATION -> {}
         }
     }
 

@@ -17,6 +17,7 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 import org.zinder.zircon.testbed.simulation.TrafficStatistics;
 import org.zinder.zircon.testbed.simulation.report.Latency;
 import org.zinder.zircon.testbed.simulation.report.MinuteReport;
+import org.zinder.zircon.testbed.simulation.report.RevocationReport;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
 
 /** Collects the measurements of a run by minute. A request belongs to the minute of its scheduled start. */
@@ -110,7 +111,7 @@ final class Recorder {
         censusResults.add(census.countReplicas());
     }
 
-    SimulationReport createReport(@Nullable Integer faultMinute) {
+    SimulationReport createReport(@Nullable Integer faultMinute, @Nullable RevocationReport revocation) {
         TrafficStatistics lateTraffic = network.drainStatistics();
         drainHotReadCounts();
         RequestStatistics requests = new RequestStatistics();
@@ -157,6 +158,7 @@ final class Recorder {
                         ? Map.of()
                         : requestsByMinute.get(faultMinute).summarizeKinds(),
                 cutOffRequests.summarizeKinds(),
+                revocation,
                 new SimulationReport.Traffic(
                         traffic.getDialCount(),
                         traffic.getRefusedMessageCount(),

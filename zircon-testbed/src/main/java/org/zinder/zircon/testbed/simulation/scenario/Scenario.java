@@ -15,6 +15,7 @@ public enum Scenario {
     PARTITION_GRADUAL(Fault.PARTITION_GRADUAL, null),
     PARTITION_SHRINKING(Fault.PARTITION_SHRINKING, null),
     DAY_NIGHT(Fault.DAILY_CYCLE, null),
+    REVOCATION(Fault.REVOCATION, null),
     FLASH_CROWD(Fault.NONE, RequestKind.HOT_DOCUMENT),
     FLASH_CROWD_FIFTH(Fault.CRASH_AT_ONCE, RequestKind.HOT_DOCUMENT),
     HOT_CHUNK(Fault.NONE, RequestKind.HOT_CHUNK),
@@ -34,7 +35,7 @@ public enum Scenario {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    /** What happens to a fifth of the running nodes. */
+    /** What happens to the running nodes. Crashes and partitions affect a fifth of them. */
     enum Fault {
         NONE,
         CRASH_AT_ONCE,
@@ -49,7 +50,9 @@ public enum Scenario {
         /** The same, but the others leave the fifth, which therefore sees a gradual decline. */
         PARTITION_SHRINKING,
         /** Half as many nodes are online at night as by day. */
-        DAILY_CYCLE;
+        DAILY_CYCLE,
+        /** A bulletin revokes a node and replaces the stamp key. */
+        REVOCATION;
 
         boolean isLongPartition() {
             return this == PARTITION_LONG || this == PARTITION_GRADUAL || this == PARTITION_SHRINKING;

@@ -71,6 +71,8 @@ public final class Simulation implements AutoCloseable {
         Integer faultMinute = faults.getFaultMinute();
         ReplicaCensus census = new ReplicaCensus(network, archive);
         Recorder recorder = new Recorder(network, population, census, options);
+        RevocationExperiment revocation =
+                options.scenario() == Scenario.REVOCATION ? new RevocationExperiment(network, archive) : null;
         FinalReadBack readBack = new FinalReadBack();
         Consumer<UserRequest> resultConsumer = request -> {
             recorder.addRequest(request);
@@ -79,6 +81,9 @@ public final class Simulation implements AutoCloseable {
         for (long second = 0; second < options.duration().toSeconds(); second++) {
             population.applyChurn();
             faults.applyEvents(second);
+            if (revocation != null) {
+                revocation.applyAt(second - faults.getFaultSecond(), population);
+            }
             if (second % 60 == 0) {
                 recorder.startMinute();
             }
@@ -102,6 +107,6 @@ public final class Simulation implements AutoCloseable {
             progressListener.accept(unreadableKeys.size() + " of " + readBack.getAcknowledgedCount()
                     + " acknowledged chunks are unreadable after the heal");
         }
-        return recorder.createReport(faultMinute);
+        return recorder.createReport(faultMinute, revocation == null ? null : revocation.createReport());
     }
 }
