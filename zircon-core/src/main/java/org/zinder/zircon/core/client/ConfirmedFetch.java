@@ -11,6 +11,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.SignedChunk;
 
 /**
  * A fetch whose not-found answer needs two more, over paths of disjoint colors. No node is on both, so one liar cannot
@@ -33,7 +34,20 @@ final class ConfirmedFetch implements Cancellable {
     }
 
     void start() {
-        startTask(Task.Path.ANY_EXIT, session.getRoutableColors(), this::onFirstResult);
+        ColorSet colors = session.getRoutableColors();
+        if (!SignedChunk.isSeriesKey(key)) {
+            startTask(Task.Path.ANY_EXIT, colors, this::onFirstResult);
+            return;
+        }
+        SeriesQuorum quorum = new SeriesQuorum(colors.size());
+        for (Color color : colors.toList()) {
+            startTask(Task.Path.WITHIN_COLORS, ColorSet.of(color), answer -> {
+                if (quorum.addAnswer(answer) instanceof FetchResult result) {
+                    cancel();
+                    callback.accept(result);
+                }
+            });
+        }
     }
 
     @Override
@@ -49,8 +63,7 @@ final class ConfirmedFetch implements Cancellable {
     /** The exit is not trusted to have verified the chunk ({@code verified-bytes}). */
     private boolean isFinal(Answer answer) {
         return answer instanceof FetchResult.NotFound
-                || (answer instanceof FetchResult.Found(Chunk chunk)
-                        && chunk.getKey().equals(key));
+                || (answer instanceof FetchResult.Found(Chunk chunk) && chunk.matchesKey(key));
     }
 
     private void onFirstResult(FetchResult result) {

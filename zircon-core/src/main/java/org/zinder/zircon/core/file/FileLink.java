@@ -6,19 +6,37 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.zinder.zircon.core.model.ChunkKey;
 
-/** The capability to read one file or directory. */
-public record FileLink(ChunkKey rootKey, FileKey fileKey) {
+/**
+ * The capability to read one file or directory, or the editions of one name.
+ *
+ * @param rootKey the key of the root chunk, or for a name the hash of its public key
+ */
+public record FileLink(int version, ChunkKey rootKey, FileKey fileKey) {
     public static final String SCHEME_PREFIX = "zircon://";
 
     /** The leading version byte fixes the magnitude of the number, and so its length, for versions 1 to 15. */
     static final int ID_LENGTH = 106;
 
     private static final byte VERSION = 1;
+    private static final byte NAME_VERSION = 15;
     private static final int CHECKED_BYTES = 1 + ChunkKey.SIZE_BYTES + FileKey.SIZE_BYTES;
     private static final int SIZE_BYTES = CHECKED_BYTES + Integer.BYTES;
 
     /** Letters and digits only, so that a double click selects a whole id and a change of case does not damage it. */
     private static final int RADIX = 36;
+
+    public FileLink(ChunkKey rootKey, FileKey fileKey) {
+        this(VERSION, rootKey, fileKey);
+    }
+
+    public static FileLink ofName(ChunkKey signerId, FileKey readKey) {
+        return new FileLink(NAME_VERSION, signerId, readKey);
+    }
+
+    /** Whether this link stands for the newest edition of a name, and so must be resolved before it is read. */
+    public boolean isName() {
+        return version == NAME_VERSION;
+    }
 
     /** Parses pasted text as {@link LinkTarget#parse} does, and ignores a path after the id. */
     public static FileLink parse(String text) {
@@ -46,16 +64,16 @@ public record FileLink(ChunkKey rootKey, FileKey fileKey) {
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         byte version = buffer.get();
-        if (version != VERSION) {
+        if (version != VERSION && version != NAME_VERSION) {
             throw new IllegalArgumentException(
                     "the link has format version " + version + ", and this release reads version " + VERSION);
         }
-        return new FileLink(ChunkKey.read(buffer), FileKey.read(buffer));
+        return new FileLink(version, ChunkKey.read(buffer), FileKey.read(buffer));
     }
 
     /** The version and the keys, without a checksum. */
     public byte[] toBytes() {
-        return fileKey.write(rootKey.write(ByteBuffer.allocate(CHECKED_BYTES).put(VERSION)))
+        return fileKey.write(rootKey.write(ByteBuffer.allocate(CHECKED_BYTES).put((byte) version)))
                 .array();
     }
 

@@ -21,7 +21,7 @@ public sealed interface Operation {
         }
     }
 
-    /** The answer is a {@link FetchResult}. */
+    /** The answer is a {@link FetchResult}. For a series key it has the newest signed chunk of that series. */
     record Fetch(ChunkKey key) implements OnChunk {}
 
     /** Stores the chunk on its replica set, in all colors. The answer is {@link Answer.ReplicaCount}. */

@@ -20,6 +20,12 @@ public sealed interface StorageQuery extends Query {
     record Read(ChunkKey key) implements StorageQuery {}
 
     /**
+     * Asks for the receiver's newest signed chunk of a series. The answer is {@link FetchResult.Found} if that is newer
+     * than {@code version}, and otherwise the {@link StorageAnswer.KeyState} of the next step's location.
+     */
+    record ReadNewer(ChunkKey seriesKey, long version) implements StorageQuery {}
+
+    /**
      * Asks for a copy for repair. The answer is {@link StorageAnswer.Copy}, {@link StorageAnswer.Busy}, or a
      * {@link StorageAnswer.KeyState} without a copy.
      *

@@ -2,11 +2,15 @@ package org.zinder.zircon.core.message;
 
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.SignedChunk;
 
-/** What a reader and an exit exchange. Relays see it only sealed and padded to one of two sizes. */
+/** What a reader and an exit exchange. Relays see it only sealed and padded to one of three sizes. */
 public sealed interface TunnelMessage {
     /** The padded plaintext size of a message without a chunk. */
     int SMALL_SIZE_BYTES = 64;
+
+    /** The padded size of a result with a signed chunk. */
+    int MEDIUM_SIZE_BYTES = SignedChunk.RECORD_BYTES + 64;
 
     /** The padded plaintext size of a message with a chunk. */
     int LARGE_SIZE_BYTES = Chunk.SIZE_BYTES + 128;
@@ -29,6 +33,9 @@ public sealed interface TunnelMessage {
     record Result(int requestId, Answer answer) implements TunnelMessage {}
 
     default int getPaddedSizeBytes() {
+        if (this instanceof Result(var _, FetchResult.Found(SignedChunk _))) {
+            return MEDIUM_SIZE_BYTES;
+        }
         boolean hasChunk = (this instanceof Submit submit && submit.operation() instanceof Operation.Insert)
                 || (this instanceof Result result && result.answer() instanceof FetchResult.Found);
         return hasChunk ? LARGE_SIZE_BYTES : SMALL_SIZE_BYTES;

@@ -7,12 +7,19 @@ package org.zinder.zircon.core.model;
 public interface Chunk {
     int SIZE_BYTES = 32_768;
 
-    /** Hashes {@code bytes}, which the caller must not modify afterwards. */
+    /** Hashes {@code bytes}, unless they are a {@link SignedChunk}. The caller must not modify them afterwards. */
     static Chunk of(byte[] bytes) {
-        return new HashedChunk(bytes);
+        return bytes.length == SIZE_BYTES && SignedChunk.decode(bytes) instanceof SignedChunk signed
+                ? signed
+                : new HashedChunk(bytes);
     }
 
     ChunkKey getKey();
+
+    /** Whether this chunk is a valid answer to a fetch of {@code requestedKey}. */
+    default boolean matchesKey(ChunkKey requestedKey) {
+        return getKey().equals(requestedKey);
+    }
 
     /** The backing array, which callers must not modify. Routing and storage protocols never call this. */
     byte[] getBytes();

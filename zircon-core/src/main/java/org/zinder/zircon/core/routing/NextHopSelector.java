@@ -11,6 +11,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.SignedChunk;
 
 /** Chooses, among the peers nearest to a location, the one with the lowest expected time to the answer. */
 final class NextHopSelector {
@@ -71,7 +72,9 @@ final class NextHopSelector {
                 continue; // A node that looks up its own location needs the answer of another.
             }
             candidates++;
-            if (!(operation instanceof Operation.Fetch) && nodesAway < RING_REACH_NODES) {
+            boolean canEndAtAnyHolder =
+                    operation instanceof Operation.Fetch fetch && !SignedChunk.isSeriesKey(fetch.key());
+            if (!canEndAtAnyHolder && nodesAway < RING_REACH_NODES) {
                 // Only a fetch can end before the closest node, or an insert at a faster member of the replica set.
                 if (coordinator == null
                         || Uplinks.isMuchSlower(

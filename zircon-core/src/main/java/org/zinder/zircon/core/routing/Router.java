@@ -20,6 +20,7 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.support.Counters;
 
 /** Starts routed requests, and handles those of peers as a greedy hop. */
@@ -56,6 +57,7 @@ public final class Router {
     private final Counters counters;
     private final Forwarder forwarder;
     private final PathCache cache;
+    private final SeriesBatcher seriesBatcher;
     private int servedRequestCount;
 
     public Router(
@@ -71,6 +73,7 @@ public final class Router {
         this.counters = counters;
         this.forwarder = new Forwarder(
                 host, new NextHopSelector(peers.getRoutingTable(), networkSize, settings.replicaCount()), counters);
+        this.seriesBatcher = new SeriesBatcher(counters);
         this.cache = new PathCache(host, settings.pathCacheBytes(), networkSize, counters);
     }
 
@@ -120,7 +123,11 @@ public final class Router {
             sender.respond(
                     requestId, answer, answer instanceof FetchResult.Found ? TrafficClass.FETCH : TrafficClass.CONTROL);
         };
-        if (route.operation() instanceof Operation.Fetch(ChunkKey key)) {
+        if (route.operation() instanceof Operation.Fetch(ChunkKey key)
+                && SignedChunk.isSeriesOrHintKey(key)
+                && route.hopLimit() >= MIN_CACHED_HOP_LIMIT) {
+            seriesBatcher.fetch(key, route.allowedColors(), loaded -> serveFetch(key, route, loaded), callback);
+        } else if (route.operation() instanceof Operation.Fetch(ChunkKey key)) {
             serveFetch(key, route, callback);
         } else if (route.operation() instanceof Operation.Insert insert
                 && destination.shouldCoordinateInsert(insert.key())) {
@@ -137,7 +144,11 @@ public final class Router {
                 && (sender.getMember().role() != Role.READER || !(route.operation() instanceof Operation.OnChunk))
                 && servedRequestCount < MAX_SERVED_REQUESTS
                 && sender.addServedRequests(0) < MAX_SERVED_REQUESTS_PER_PEER
-                && (!(route.operation() instanceof Operation.Fetch) || canSendChunkSoon(sender));
+                && (!hasLargeAnswer(route.operation()) || canSendChunkSoon(sender));
+    }
+
+    private static boolean hasLargeAnswer(Operation operation) {
+        return operation instanceof Operation.Fetch(ChunkKey key) && !SignedChunk.isSeriesOrHintKey(key);
     }
 
     private boolean canSendChunkSoon(Peer receiver) {
@@ -151,7 +162,7 @@ public final class Router {
             if (chunk != null) {
                 counters.increment(Counters.Event.STORE_HITS);
                 callback.accept(new FetchResult.Found(chunk));
-            } else if (route.hopLimit() < MIN_CACHED_HOP_LIMIT) {
+            } else if (route.hopLimit() < MIN_CACHED_HOP_LIMIT || SignedChunk.isSeriesOrHintKey(key)) {
                 forwardCloser(route, callback);
             } else {
                 cache.fetch(key, route.allowedColors(), loaded -> forwardCloser(route, loaded), callback);

@@ -1,12 +1,16 @@
 package org.zinder.zircon.core.storage;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.ViewTracker;
@@ -19,6 +23,9 @@ final class QueryHandler {
     private static final int MAX_OPEN_READS = 1024;
 
     private static final int MAX_OPEN_WRITES = 256;
+
+    /** An honest signer has about one chunk for each step. A longer series is read by several queries. */
+    private static final int MAX_LISTED_SERIES_KEYS = 4 * SignedChunk.STEP_COUNT;
 
     private final Host host;
     private final ViewTracker views;
@@ -79,13 +86,45 @@ final class QueryHandler {
     }
 
     void readChunk(ChunkKey key, Consumer<Answer> callback) {
-        if (tryStartRead(callback)) {
+        if (SignedChunk.isHintKey(key)) {
+            readNewerChunk(new StorageQuery.ReadNewer(key, SignedChunk.NO_VERSION), callback);
+        } else if (tryStartRead(callback)) {
             host.chunkStore().read(key, stored -> {
                 openReadCount--;
                 repair.checkStoreFaults();
                 callback.accept(stored == null ? KeyState.UNKNOWN : new FetchResult.Found(stored.chunk()));
             });
         }
+    }
+
+    void readNewerChunk(StorageQuery.ReadNewer query, Consumer<Answer> callback) {
+        if (!tryStartRead(callback)) {
+            return;
+        }
+        ChunkKey seriesKey = query.seriesKey();
+        long knownLocation = seriesKey.getLocation() + SignedChunk.getStep(query.version());
+        ChunkKey nextStepKey = new ChunkKey(knownLocation + 1, 0, seriesKey.word2(), seriesKey.word3());
+        // As in probeKey, the state must hold both before and after the store's answer.
+        KeyState missingState = repair.getMissingKeyState(nextStepKey);
+        Arc arc = Arc.between(knownLocation, seriesKey.getLocation() + SignedChunk.STEP_COUNT - 1);
+        host.chunkStore().listKeys(arc, MAX_LISTED_SERIES_KEYS, keys -> {
+            openReadCount--;
+            Optional<ChunkKey> newestKey = keys.reversed().stream()
+                    .filter(key -> key.word1() > query.version()
+                            && key.equals(SignedChunk.getMemberKey(seriesKey, key.word1())))
+                    .findFirst();
+            if (newestKey.isPresent()) {
+                // A copy that cannot be read still shows that a newer chunk exists.
+                readChunk(
+                        newestKey.get(),
+                        read -> callback.accept(read instanceof FetchResult.Found ? read : KeyState.LISTED));
+            } else if (keys.size() == MAX_LISTED_SERIES_KEYS) {
+                callback.accept(KeyState.UNKNOWN);
+            } else {
+                callback.accept(
+                        missingState == KeyState.DENIED ? repair.getMissingKeyState(nextStepKey) : missingState);
+            }
+        });
     }
 
     private boolean tryStartRead(Consumer<Answer> callback) {

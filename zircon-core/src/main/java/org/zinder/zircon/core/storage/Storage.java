@@ -22,6 +22,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
@@ -110,6 +111,11 @@ public final class Storage {
      */
     public void coordinate(Operation.OnChunk operation, ColorSet allowedColors, Consumer<Answer> callback) {
         switch (operation) {
+            case Operation.Fetch(ChunkKey key)
+            when SignedChunk.isSeriesOrHintKey(key) -> {
+                counters.increment(Counters.Event.COORDINATED_FETCHES);
+                new SeriesCoordinator(host.scheduler(), client, views, key, allowedColors, callback).start();
+            }
             case Operation.Fetch(ChunkKey key) -> {
                 counters.increment(Counters.Event.COORDINATED_FETCHES);
                 new FetchCoordinator(host.scheduler(), client, views, key, allowedColors, callback)
@@ -235,6 +241,7 @@ public final class Storage {
             case StorageQuery.Probe(ChunkKey key) -> handler.probeKey(key, callback);
             case StorageQuery.Verify(ChunkKey key) -> handler.verifyCopy(key, callback);
             case StorageQuery.Read(ChunkKey key) -> handler.readChunk(key, callback);
+            case StorageQuery.ReadNewer readNewer -> handler.readNewerChunk(readNewer, callback);
             case StorageQuery.Pull _, StorageQuery.Compare _ ->
                 throw new IllegalArgumentException("repair queries are sent to neighbors only");
         }

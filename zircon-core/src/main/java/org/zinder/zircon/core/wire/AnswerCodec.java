@@ -7,6 +7,7 @@ import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SignedChunk;
 
 /** The format of answers. */
 final class AnswerCodec {
@@ -18,6 +19,7 @@ final class AnswerCodec {
     private static final int TUNNEL_OPENED = 6;
     private static final int STORAGE_ANSWER = 7;
     private static final int OUTCOME = 8;
+    private static final int FOUND_SIGNED = 20;
     private static final int NETWORK_FULL = 10;
 
     /** A node lists its 32 ring neighbors and itself. */
@@ -27,6 +29,8 @@ final class AnswerCodec {
 
     static WireWriter writeAnswer(WireWriter writer, Answer answer) {
         return switch (answer) {
+            case FetchResult.Found(SignedChunk chunk) ->
+                writer.writeByte(FOUND_SIGNED).writeOpaque(Opaque.of(chunk.getRecord()));
             case FetchResult.Found(Chunk chunk) -> writer.writeByte(FOUND).writeChunk(chunk);
             case FetchResult.NotFound() -> writer.writeByte(NOT_FOUND);
             case FetchResult.RetryLater() -> writer.writeByte(RETRY_LATER);
@@ -50,6 +54,7 @@ final class AnswerCodec {
         int tag = reader.readByte();
         return switch (tag) {
             case FOUND -> new FetchResult.Found(reader.readChunk());
+            case FOUND_SIGNED -> new FetchResult.Found(reader.readSignedChunk());
             case NOT_FOUND -> FetchResult.NOT_FOUND;
             case RETRY_LATER -> FetchResult.RETRY_LATER;
             case REPLICA_COUNT -> Answer.ReplicaCount.of(_ -> reader.readByte());

@@ -19,6 +19,7 @@ final class StorageCodec {
     private static final int PULL = 4;
     private static final int COMPARE = 5;
     private static final int VERIFY = 6;
+    private static final int READ_NEWER = 20;
 
     private static final int STORED = 1;
     private static final int COPY = 2;
@@ -37,6 +38,8 @@ final class StorageCodec {
             case StorageQuery.Verify(ChunkKey key) -> writer.writeByte(VERIFY).writeKey(key);
             case StorageQuery.Probe(ChunkKey key) -> writer.writeByte(PROBE).writeKey(key);
             case StorageQuery.Read(ChunkKey key) -> writer.writeByte(READ).writeKey(key);
+            case StorageQuery.ReadNewer(ChunkKey seriesKey, long version) ->
+                writer.writeByte(READ_NEWER).writeKey(seriesKey).writeLong(version);
             case StorageQuery.Pull(ChunkKey key, int priority, boolean critical) ->
                 writer.writeByte(PULL).writeKey(key).writeByte(priority).writeBoolean(critical);
             case StorageQuery.Compare(Arc arc, KeySummary summary) ->
@@ -51,6 +54,7 @@ final class StorageCodec {
             case VERIFY -> new StorageQuery.Verify(reader.readKey());
             case PROBE -> new StorageQuery.Probe(reader.readKey());
             case READ -> new StorageQuery.Read(reader.readKey());
+            case READ_NEWER -> new StorageQuery.ReadNewer(reader.readKey(), reader.readLong());
             case PULL -> new StorageQuery.Pull(reader.readKey(), reader.readByte(), reader.readBoolean());
             case COMPARE ->
                 new StorageQuery.Compare(new Arc(reader.readLong(), reader.readLong()), readSummary(reader));

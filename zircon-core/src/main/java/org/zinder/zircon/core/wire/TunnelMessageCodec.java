@@ -6,7 +6,7 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ColorSet;
 
-/** The plaintext of tunnel frames, padded with zeros to one of two sizes. */
+/** The plaintext of tunnel frames, padded with zeros to one of three sizes. */
 public final class TunnelMessageCodec {
     private static final int SUBMIT = 1;
     private static final int PROBE = 2;

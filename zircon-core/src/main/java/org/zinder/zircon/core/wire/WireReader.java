@@ -14,6 +14,7 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /** Reads what {@link WireWriter} writes, and throws {@link MalformedMessageException} on anything else. */
@@ -83,6 +84,14 @@ final class WireReader {
 
     Chunk readChunk() {
         return Chunk.of(readBytes(Chunk.SIZE_BYTES));
+    }
+
+    SignedChunk readSignedChunk() {
+        byte[] record = readOpaque().getBytes();
+        if (record.length == SignedChunk.RECORD_BYTES && SignedChunk.decode(record) instanceof SignedChunk chunk) {
+            return chunk;
+        }
+        throw new MalformedMessageException("a signed chunk has an invalid size or signature");
     }
 
     Opaque readOpaque() {

@@ -97,6 +97,7 @@ record FetchTrace(Origin origin, int hopCount) {
         return switch (query) {
             case Query.Route route -> route.operation() instanceof Operation.OnChunk onChunk ? onChunk.key() : null;
             case StorageQuery.Read read -> read.key();
+            case StorageQuery.ReadNewer read -> read.seriesKey();
             case StorageQuery.Probe probe -> probe.key();
             case StorageQuery.Verify verify -> verify.key();
             case StorageQuery.Pull pull -> pull.key();
@@ -108,6 +109,7 @@ record FetchTrace(Origin origin, int hopCount) {
     /** Inserts and repair send the other queries too, so one of those without a trace is no gap in the check. */
     private static boolean isFetchOnly(Query query) {
         return query instanceof StorageQuery.Read
+                || query instanceof StorageQuery.ReadNewer
                 || (query instanceof Query.Route route && route.operation() instanceof Operation.Fetch);
     }
 

@@ -1,0 +1,117 @@
+package org.zinder.zircon.core.name;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.KDF;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.HKDFParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.MalformedContentException;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SignedChunk;
+
+/**
+ * Derives the series of a name from its link, and encrypts their records. A holder sees the signer's public key, but
+ * without the link's secret it can neither decrypt a record nor compute the key of another series.
+ */
+public final class NameCipher {
+    private static final int KEY_BYTES = 32;
+    private static final int NONCE_BYTES = 12;
+    private static final int TAG_BYTES = 16;
+
+    private final FileLink link;
+
+    public NameCipher(FileLink link) {
+        if (!link.isName()) {
+            throw new IllegalArgumentException("expected the link of a name, got that of a file or directory");
+        }
+        this.link = link;
+    }
+
+    public ChunkKey getSeriesKey(Series series) {
+        return SignedChunk.computeSeriesKey(link.rootKey(), deriveSalt(series));
+    }
+
+    /** Throws {@link MalformedContentException} unless {@code chunk} holds a record that belongs at its position. */
+    public NameRecord decrypt(Series series, SignedChunk chunk) {
+        NameRecord record = decodeRecord(
+                runCipher(Cipher.DECRYPT_MODE, series, chunk.getVersion(), chunk.getPayload()),
+                SignedChunk.getRank(chunk.getVersion()));
+        Series.Kind kind = series.kind();
+        if (!kind.getSeries(record).equals(series)
+                || kind.getVersion(record) != chunk.getVersion()
+                || (kind == Series.Kind.INDEX && !record.isLastOfSeries())) {
+            throw new MalformedContentException("a name's record has an edition number that does not match its key");
+        }
+        return record;
+    }
+
+    /** Decodes the plaintext of a payload, or throws {@link MalformedContentException}. */
+    public static NameRecord decodeRecord(byte[] plaintext, long rank) {
+        try {
+            ByteBuffer buffer = ByteBuffer.wrap(plaintext);
+            long number = buffer.getLong();
+            byte[] linkBytes = new byte[Byte.toUnsignedInt(buffer.get())];
+            buffer.get(linkBytes);
+            return new NameRecord(new Edition(number, FileLink.fromBytes(linkBytes)), rank);
+        } catch (BufferUnderflowException _) {
+            throw new MalformedContentException("a name's record is truncated");
+        } catch (IllegalArgumentException e) {
+            throw new MalformedContentException("a name's record is invalid: " + e.getMessage());
+        }
+    }
+
+    byte[] encrypt(Series.Kind kind, NameRecord record) {
+        byte[] linkBytes = record.edition().link().toBytes();
+        ByteBuffer plaintext = ByteBuffer.allocate(SignedChunk.PAYLOAD_BYTES - TAG_BYTES)
+                .putLong(record.getNumber())
+                .put((byte) linkBytes.length)
+                .put(linkBytes);
+        return runCipher(Cipher.ENCRYPT_MODE, kind.getSeries(record), kind.getVersion(record), plaintext.array());
+    }
+
+    byte[] deriveSalt(Series series) {
+        return deriveSeriesSecret(series, "salt");
+    }
+
+    static byte[] deriveSecret(byte[] inputKey, String label) {
+        try {
+            return KDF.getInstance("HKDF-SHA256")
+                    .deriveData(HKDFParameterSpec.ofExtract()
+                            .addIKM(inputKey)
+                            .thenExpand(("zircon name 1 " + label).getBytes(US_ASCII), KEY_BYTES));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK provides HKDF-SHA256", e);
+        }
+    }
+
+    private byte[] deriveSeriesSecret(Series series, String purpose) {
+        byte[] readKey =
+                link.fileKey().write(ByteBuffer.allocate(FileKey.SIZE_BYTES)).array();
+        return deriveSecret(readKey, purpose + " " + series.kind() + " " + series.index());
+    }
+
+    /** The nonce is the version, whose random rank differs between any two records of a series. */
+    private byte[] runCipher(int mode, Series series, long version, byte[] input) {
+        byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putLong(version).array();
+        try {
+            Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+            cipher.init(
+                    mode,
+                    new SecretKeySpec(deriveSeriesSecret(series, "encryption"), "AES"),
+                    new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+            return cipher.doFinal(input);
+        } catch (AEADBadTagException _) {
+            throw new MalformedContentException("a name's record was not encrypted with the link's key");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK provides AES-GCM", e);
+        }
+    }
+}

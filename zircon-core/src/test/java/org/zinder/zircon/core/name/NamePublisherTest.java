@@ -1,0 +1,124 @@
+package org.zinder.zircon.core.name;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.name.Series.Kind;
+
+class NamePublisherTest {
+    private static final NameKey KEY = NameKey.generate(new Random(1));
+
+    /** Its first word is a set of bits, which stands for the files of a collection. */
+    private static FileLink createContent(long bits) {
+        return new FileLink(new ChunkKey(bits, 0, 0, 0), new FileKey(0, 0, 0, 0));
+    }
+
+    private static NameResult resolveName(SeriesNetwork network) {
+        List<NameResult> results = new ArrayList<>();
+        NameResolver.resolveName(network, Urgency.BULK, KEY.getLink(), null, results::add);
+        network.runRounds();
+        return results.getFirst();
+    }
+
+    /** Adds the bits from {@code bit} to {@code lastBit} to the name's content, one edition each. */
+    private static void addBits(
+            SeriesNetwork network, Random random, int bit, int lastBit, List<Edition> acknowledged) {
+        NameResolver.resolveName(network, Urgency.BULK, KEY.getLink(), null, resolved -> {
+            FileLink base = resolved instanceof NameResult.Success(NameRecord record)
+                    ? record.edition().link()
+                    : null;
+            FileLink content = createContent((base == null ? 0 : base.rootKey().word0()) | 1L << bit);
+            NamePublisher.Request request = new NamePublisher.Request(KEY, content, link -> Objects.equals(link, base));
+            NamePublisher.publishEdition(network, random, request, result -> {
+                if (result instanceof NameResult.Success(NameRecord record)) {
+                    acknowledged.add(record.edition());
+                }
+                if (bit < lastBit) {
+                    addBits(network, random, bit + 1, lastBit, acknowledged);
+                }
+            });
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0.15", "3, 0", "3, 0.05"})
+    void noFailedOrConcurrentAttemptDisplacesAnAcknowledgedEdition(int publisherCount, double failureProbability) {
+        int acknowledgedCount = 0;
+        for (int seed = 0; seed < 150; seed++) {
+            Random random = new Random(seed);
+            SeriesNetwork network = new SeriesNetwork(random);
+            network.failureProbability = failureProbability;
+            List<Edition> acknowledged = new ArrayList<>();
+            for (int index = 0; index < publisherCount; index++) {
+                addBits(network, random, 4 * index, 4 * index + 3, acknowledged);
+            }
+            network.runEvents();
+
+            network.failureProbability = 0;
+            assertThat(acknowledged)
+                    .as("seed %d", seed)
+                    .extracting(Edition::number)
+                    .doesNotHaveDuplicates();
+            for (Edition edition : acknowledged) {
+                for (int trial = 0; trial < 8; trial++) {
+                    Edition newest =
+                            ((NameResult.Success) resolveName(network)).record().edition();
+                    assertThat(newest)
+                            .as("seed %d", seed)
+                            .matches(found -> found.equals(edition) || found.number() > edition.number());
+                    assertThat(edition.link().rootKey().word0()
+                                    & ~newest.link().rootKey().word0())
+                            .as("seed %d: lost bits", seed)
+                            .isZero();
+                }
+            }
+            acknowledgedCount += acknowledged.size();
+        }
+        assertThat(acknowledgedCount).isGreaterThan(100);
+    }
+
+    @Test
+    void unmetPreconditionWritesNothing() {
+        Random random = new Random(2);
+        SeriesNetwork network = new SeriesNetwork(random);
+        network.savedChunks.add(KEY.signRecord(Kind.EDITIONS, new NameRecord(new Edition(1, createContent(1)), 0)));
+        List<NameResult> results = new ArrayList<>();
+
+        NamePublisher.publishEdition(
+                network, random, new NamePublisher.Request(KEY, createContent(2), Objects::isNull), results::add);
+        network.runEvents();
+
+        assertThat(results).containsExactly(NameResult.Failure.CONFLICT);
+        assertThat(network.savedChunks).hasSize(1);
+    }
+
+    @Test
+    void everyEditionResolvesWithThreeFetchesAcrossSeries() {
+        Random random = new Random(3);
+        SeriesNetwork network = new SeriesNetwork(random);
+        for (int number = 1; number <= 2 * SignedChunk.STEP_COUNT + 2; number++) {
+            List<NameResult> results = new ArrayList<>();
+            NamePublisher.publishEdition(
+                    network, random, new NamePublisher.Request(KEY, createContent(number), _ -> true), results::add);
+            network.runEvents();
+            network.fetchCount = 0;
+
+            assertThat(results).containsExactly(resolveName(network));
+            assertThat(((NameResult.Success) results.getFirst()).record().edition())
+                    .isEqualTo(new Edition(number, createContent(number)));
+            // The last edition of a series enters the index with the next edition.
+            assertThat(network.fetchCount).isLessThanOrEqualTo(number % SignedChunk.STEP_COUNT == 0 ? 5 : 3);
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package org.zinder.zircon.testbed.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.name.Edition;
+import org.zinder.zircon.core.name.NameCipher;
+import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.core.name.NamePublisher;
+import org.zinder.zircon.core.name.NameRecord;
+import org.zinder.zircon.core.name.NameResolver;
+import org.zinder.zircon.core.name.NameResult;
+import org.zinder.zircon.core.name.NameResult.Failure;
+import org.zinder.zircon.core.name.Series;
+import org.zinder.zircon.core.name.Series.Kind;
+import org.zinder.zircon.testbed.audit.HostTap;
+import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+import org.zinder.zircon.testbed.simulation.TrafficStatistics;
+
+/** Names on a simulated network, with real signatures. */
+class NameTest {
+    private static final NameKey KEY = NameKey.generate(new Random(1));
+    private static final ChunkKey FIRST_SERIES_KEY =
+            new NameCipher(KEY.getLink()).getSeriesKey(new Series(Kind.EDITIONS, 0));
+
+    private static FileLink createContent(Archive archive) {
+        return new FileLink(archive.createChunk().getKey(), new FileKey(0, 0, 0, 0));
+    }
+
+    private static NameResult publishEdition(Archive archive, SimulatedNode node) {
+        NamePublisher.Request request = new NamePublisher.Request(KEY, createContent(archive), _ -> true);
+        List<NameResult> results = new ArrayList<>();
+        NamePublisher.publishEdition(
+                node.getProtocolNode().getSharedSession(), archive.network.getRandom(), request, results::add);
+        archive.network.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(10));
+        return results.getFirst();
+    }
+
+    private static NameResult.Success publishEditions(Archive archive, int count) {
+        NameResult result = publishEdition(archive, archive.drawNode());
+        assertThat(result).isInstanceOf(NameResult.Success.class);
+        return count == 1 ? (NameResult.Success) result : publishEditions(archive, count - 1);
+    }
+
+    /** Starts a resolve without a known edition at each of {@code readers}, once a second, and returns all results. */
+    private static List<NameResult> resolveName(Archive archive, List<SimulatedNode> readers, int secondCount) {
+        List<NameResult> results = new ArrayList<>();
+        for (int second = 0; second < secondCount; second++) {
+            for (SimulatedNode reader : readers) {
+                NameResolver.resolveName(
+                        reader.getProtocolNode().getSharedSession(),
+                        Urgency.INTERACTIVE,
+                        KEY.getLink(),
+                        null,
+                        results::add);
+            }
+            archive.network.runFor(Duration.ofSeconds(1));
+        }
+        archive.network.runFor(Duration.ofSeconds(10));
+        assertThat(results).hasSize(readers.size() * secondCount);
+        return results;
+    }
+
+    @Test
+    void everyNodeResolvesEachEditionRightAfterItsAcknowledgementUnlinkably() {
+        try (Archive archive = new Archive(1, 48)) {
+            List<SimulatedNode> nodes = archive.network.getNodes();
+            assertThat(resolveName(archive, nodes, 1)).containsOnly(Failure.NOT_FOUND);
+            for (int number = 1; number <= 4; number++) {
+                NameResult.Success published = publishEditions(archive, 1);
+                assertThat(published.record().getNumber()).isEqualTo(number);
+                assertThat(resolveName(archive, nodes, 1)).containsOnly(published);
+            }
+            TrafficStatistics statistics = archive.network.drainStatistics();
+            assertThat(statistics.getTracedFetchCount()).isGreaterThan(1000);
+            assertThat(statistics.getLinkedFetchCount()).isZero();
+            assertThat(statistics.getUntracedRequestCount()).isZero();
+        }
+    }
+
+    @Test
+    void higherRankOutlivesTheLossOfAllItsFirstHolders() {
+        try (Archive archive = new Archive(2, 80)) {
+            NameRecord failedAttempt = new NameRecord(new Edition(1, createContent(archive)), 0);
+            SignedChunk rival = KEY.signRecord(Kind.EDITIONS, failedAttempt);
+            NameResult.Success published = publishEditions(archive, 1);
+            assertThat(archive.network.insert(archive.drawNode(), rival)).isTrue();
+            archive.keys.add(KEY.signRecord(Kind.EDITIONS, published.record()).getKey());
+
+            for (SimulatedNode holder : archive.listHolders(archive.keys.getFirst())) {
+                holder.crash();
+                assertThat(resolveName(archive, archive.drawNodes(4), 10)).isSubsetOf(published, Failure.RETRY_LATER);
+                assertThat(archive.runUntilReplicated(Duration.ofMinutes(15))).isTrue();
+            }
+            assertThat(resolveName(archive, archive.drawNodes(20), 1)).containsOnly(published);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatMissedAnEditionNeverGiveTheOlderOne(boolean isPause) {
+        try (Archive archive = new Archive(3, 100)) {
+            publishEditions(archive, 1);
+            // These hold the series, and coordinate its fetches when they return.
+            List<SimulatedNode> absent = archive.listClosestNodes(FIRST_SERIES_KEY, 2);
+            SimulatedNode publisher = archive.network.getNodes().stream()
+                    .filter(node -> !absent.contains(node))
+                    .findFirst()
+                    .orElseThrow();
+            if (isPause) {
+                absent.forEach(SimulatedNode::pause);
+            } else {
+                archive.network.partition(absent, PartitionDirection.BOTH);
+            }
+            archive.network.runFor(Duration.ofMinutes(3));
+            NameResult published = publishEdition(archive, publisher);
+            assertThat(published)
+                    .isInstanceOfSatisfying(
+                            NameResult.Success.class,
+                            success -> assertThat(success.record().getNumber()).isEqualTo(2));
+
+            if (isPause) {
+                absent.forEach(SimulatedNode::resume);
+            } else {
+                assertThat(resolveName(archive, absent, 10)).containsOnly(Failure.RETRY_LATER);
+                archive.network.heal();
+            }
+            assertThat(resolveName(archive, archive.drawNodes(20), 60)).isSubsetOf(published, Failure.RETRY_LATER);
+            assertThat(resolveName(archive, archive.drawNodes(20), 1)).containsOnly(published);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"denies", "replays", "refuses"})
+    void oneLyingCoordinatorCannotHideTheNewestEdition(String behavior) {
+        try (Archive archive = new Archive(4, 48)) {
+            NameRecord first = publishEditions(archive, 1).record();
+            NameResult newest = publishEditions(archive, 2);
+            FetchResult lie = switch (behavior) {
+                case "denies" -> FetchResult.NOT_FOUND;
+                case "replays" -> new FetchResult.Found(KEY.signRecord(Kind.EDITIONS, first));
+                default -> FetchResult.RETRY_LATER;
+            };
+            AtomicInteger lieCount = new AtomicInteger();
+            SimulatedNode liar = archive.listClosestNodes(FIRST_SERIES_KEY, 1).getFirst();
+            liar.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
+                @Override
+                public Message onSend(Link link, Message message) {
+                    if (message instanceof Message.Response(int requestId, FetchResult.Found(SignedChunk _))) {
+                        lieCount.incrementAndGet();
+                        return new Message.Response(requestId, lie);
+                    }
+                    return message;
+                }
+            }));
+            liar.restart();
+            archive.network.runFor(Duration.ofMinutes(2));
+
+            List<NameResult> results = resolveName(archive, archive.network.getNodes(), 2);
+            if (behavior.equals("refuses")) {
+                // A reader whose exits have only two colors needs an answer from both.
+                assertThat(results).isSubsetOf(newest, Failure.RETRY_LATER);
+                assertThat(Collections.frequency(results, newest)).isGreaterThan(results.size() / 2);
+            } else {
+                assertThat(results).containsOnly(newest);
+            }
+            assertThat(lieCount.get()).isGreaterThan(20);
+        }
+    }
+
+    @Test
+    void crowdOfReadersCausesFewPollsOfTheNeighborhood() {
+        try (Archive archive = new Archive(5, 100)) {
+            NameResult published = publishEditions(archive, 1);
+            List<SimulatedNode> readers = archive.network.getNodes().stream()
+                    .flatMap(node -> Stream.of(node, node, node))
+                    .toList();
+            long initialCount = archive.sumCounter("coordinated_fetches");
+
+            List<NameResult> results = resolveName(archive, readers, 5);
+
+            assertThat(results).containsOnly(published);
+            // A resolve is six routed requests.
+            assertThat(archive.sumCounter("coordinated_fetches") - initialCount).isLessThan(results.size());
+        }
+    }
+}
