@@ -28,6 +28,7 @@
     <netty.version>4.2.21.Final</netty.version>
     <jackson.version>3.3.0</jackson.version>
     <!-- BadInstanceof forbids a type pattern as a null check that binds a variable, which this code uses on purpose. -->
+    <archunit.version>1.5.1</archunit.version>
     <errorprone.options>-Xplugin:ErrorProne -Xep:BadInstanceof:OFF</errorprone.options>
   </properties>
 

@@ -8,7 +8,9 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.TrustPolicy;
+import org.zinder.zircon.core.wire.Hello;
 
 /** The operations that need this node's keys or the authority's public keys. */
 public interface Cryptography {
@@ -65,7 +67,8 @@ public interface Cryptography {
         Established finish(Opaque answer);
     }
 
-    record Established(Member middle, Member exit, TunnelCipher cipher) {}
+    /** {@code protocol} is what both the exit and this node implement. The exit does not learn it. */
+    record Established(Member middle, Member exit, Hello protocol, TunnelCipher cipher) {}
 
     /** The {@code answer} has a fixed size and reveals the exit's identity to the reader alone. */
     record Acceptance(Opaque answer, TunnelCipher cipher) {}

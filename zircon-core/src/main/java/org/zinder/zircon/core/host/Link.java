@@ -2,13 +2,15 @@ package org.zinder.zircon.core.host;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.wire.Hello;
 
 /**
  * An authenticated, encrypted connection to one member. While it is open it delivers each accepted message exactly
- * once. {@link TrafficClass#CONTROL} messages arrive in order; others may overtake each other.
+ * once, unless it is withdrawn.
+ * {@link TrafficClass#CONTROL} messages arrive in order; others may overtake each other.
  */
 public interface Link {
     /** An idle link is probed this often. */
@@ -31,6 +33,18 @@ public interface Link {
 
     /** The bytes that {@link #send} accepted and that have not left this node yet. */
     long getQueuedBytes();
+
+    /**
+     * The time that a fetched chunk would wait for the uplink if it were sent in this flow now. {@code flowId} comes from
+     * {@code FlowIds}.
+     */
+    long getQueueDelayNanos(long flowId);
+
+    /**
+     * Removes the flow's queued messages that match {@code filter}, and returns their number. Control messages, and
+     * messages whose transmission has begun, stay.
+     */
+    int withdraw(long flowId, Predicate<Message> filter);
 
     void setListener(Listener listener);
 

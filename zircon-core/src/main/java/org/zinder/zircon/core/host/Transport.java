@@ -31,6 +31,9 @@ public interface Transport {
     /** The links whose {@link TrafficClass#FETCH} chunks wait for the uplink. A new chunk waits one turn of each. */
     int countBackloggedLinks();
 
+    /** The time that the uplink needs for the queued {@link TrafficClass#FETCH} chunks of all links. */
+    long getQueueDelayNanos();
+
     /**
      * The longest time that events have waited for the processor in the last seconds. It lengthens timeouts, and slows
      * the work that can wait, since each further handshake or duplicate request adds to it.

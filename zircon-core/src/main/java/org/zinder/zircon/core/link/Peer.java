@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
@@ -147,6 +148,16 @@ public final class Peer implements Neighbor, Link.Listener {
 
     public long getQueuedBytes() {
         return link.getQueuedBytes();
+    }
+
+    /** See {@link Link#getQueueDelayNanos}. */
+    public long getQueueDelayNanos(long flowId) {
+        return link.getQueueDelayNanos(flowId);
+    }
+
+    /** See {@link Link#withdraw}. */
+    public int withdraw(long flowId, Predicate<Message> filter) {
+        return link.withdraw(flowId, filter);
     }
 
     public int getPendingRequestCount() {

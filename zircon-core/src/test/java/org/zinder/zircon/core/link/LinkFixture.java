@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Cryptography;
@@ -127,6 +128,11 @@ public final class LinkFixture {
         }
 
         @Override
+        public long getQueueDelayNanos() {
+            return 0;
+        }
+
+        @Override
         public int countBackloggedLinks() {
             return 0;
         }
@@ -159,6 +165,16 @@ public final class LinkFixture {
         @Override
         public long getRoundTripNanos() {
             return ROUND_TRIP.toNanos();
+        }
+
+        @Override
+        public long getQueueDelayNanos(long flowId) {
+            return 0;
+        }
+
+        @Override
+        public int withdraw(long flowId, Predicate<Message> filter) {
+            return 0;
         }
 
         @Override

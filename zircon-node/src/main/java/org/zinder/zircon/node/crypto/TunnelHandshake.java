@@ -2,6 +2,7 @@ package org.zinder.zircon.node.crypto;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.nio.ByteBuffer;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKE;
@@ -16,6 +17,8 @@ import org.zinder.zircon.core.host.Cryptography.Handshake;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.wire.Hello;
+import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.node.identity.Credentials;
 
 /**
@@ -24,7 +27,7 @@ import org.zinder.zircon.node.identity.Credentials;
  * <pre>
  * offer          = version, fresh public key
  * endorsed offer = offer, middle certificate, Sign(domain, offer, exit id)
- * answer         = encapsulation, Seal(exit certificate, Sign(domain, endorsed offer, encapsulation), endorsement)
+ * answer         = encapsulation, Seal(exit certificate, Sign(domain, endorsed offer, encapsulation), endorsement, hello)
  * </pre>
  *
  * A relay that substitutes its own offer obtains signatures that are useless for the reader's offer. A relay that
@@ -38,7 +41,7 @@ final class TunnelHandshake implements Handshake {
     static final int OFFER_SIZE_BYTES = 1 + PUBLIC_KEY_SIZE_BYTES;
     static final int ENDORSED_OFFER_SIZE_BYTES = OFFER_SIZE_BYTES + MemberProof.SIZE_BYTES;
     static final int ANSWER_SIZE_BYTES =
-            ENCAPSULATION_SIZE_BYTES + 2 * MemberProof.SIZE_BYTES + FrameCipher.TAG_SIZE_BYTES;
+            ENCAPSULATION_SIZE_BYTES + 2 * MemberProof.SIZE_BYTES + Hello.SIZE_BYTES + FrameCipher.TAG_SIZE_BYTES;
 
     private static final byte[] HPKE_INFO = "zircon 1 tunnel".getBytes(US_ASCII);
     private static final byte[] MIDDLE_DOMAIN = "zircon 2 tunnel middle\0".getBytes(US_ASCII);
@@ -77,7 +80,8 @@ final class TunnelHandshake implements Handshake {
             byte[] encapsulation = context.getEncapsulation();
             byte[] exitProof = MemberProof.create(exit, createExitTranscript(endorsedOffer, encapsulation));
             byte[] endorsement = Arrays.copyOfRange(endorsedOffer, OFFER_SIZE_BYTES, ENDORSED_OFFER_SIZE_BYTES);
-            byte[] sealedProof = context.seal(NO_ASSOCIATED_DATA, Arrays.concatenate(exitProof, endorsement));
+            byte[] sealedProof =
+                    context.seal(NO_ASSOCIATED_DATA, Arrays.concatenate(exitProof, endorsement, Hello.LOCAL.encode()));
             return new Acceptance(
                     Opaque.of(Arrays.concatenate(encapsulation, sealedProof)),
                     exportCipher(context, EXIT_KEY_LABEL, READER_KEY_LABEL));
@@ -107,14 +111,20 @@ final class TunnelHandshake implements Handshake {
                     credentials,
                     createExitTranscript(Arrays.concatenate(offer, endorsement), encapsulation),
                     Arrays.copyOf(proof, MemberProof.SIZE_BYTES));
+            Hello protocol =
+                    Hello.LOCAL.negotiate(Hello.decode(ByteBuffer.wrap(proof).position(2 * MemberProof.SIZE_BYTES)));
             if (exit == null
+                    || protocol == null
                     || !(MemberProof.verify(credentials, createMiddleTranscript(offer, exit.id()), endorsement)
                             instanceof Member middle)) {
                 return null;
             }
             keyPair = null;
-            return new Established(middle, exit, exportCipher(context, READER_KEY_LABEL, EXIT_KEY_LABEL));
-        } catch (InvalidCipherTextException | IllegalArgumentException | IllegalStateException e) {
+            return new Established(middle, exit, protocol, exportCipher(context, READER_KEY_LABEL, EXIT_KEY_LABEL));
+        } catch (InvalidCipherTextException
+                | MalformedMessageException
+                | IllegalArgumentException
+                | IllegalStateException e) {
             return null;
         }
     }

@@ -76,13 +76,8 @@ final class NodeLoop implements Scheduler, Executor {
     }
 
     private void runTask(Runnable task) {
-        if (stopped) {
-            return;
-        }
-        try {
-            task.run();
-        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
-            failures.recordFailure("Task", failure);
+        if (!stopped) {
+            failures.runAndRecord("Task", task);
         }
     }
 }

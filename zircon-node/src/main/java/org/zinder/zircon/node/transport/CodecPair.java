@@ -50,32 +50,33 @@ final class CodecPair {
      * Netty sends to the sender of the last datagram, even one that QUIC discarded. After such a datagram from another
      * address this restores the previous one, or anyone who knows a link's id could redirect the link.
      */
-    void read(QuicLink link, ByteBuf datagram, InetSocketAddress sender) {
-        if (!link.isOpen() || sender.equals(link.getChannel().remoteSocketAddress())) {
-            readUnchecked(link, datagram, sender);
+    void read(Connection connection, ByteBuf datagram, InetSocketAddress sender) {
+        if (!connection.isOpen() || sender.equals(connection.getChannel().remoteSocketAddress())) {
+            readUnchecked(connection, datagram, sender);
             return;
         }
-        SocketAddress previousAddress = link.getChannel().remoteSocketAddress();
-        long packetCount = link.countReceivedPackets();
-        readUnchecked(link, datagram, sender);
-        if (link.countReceivedPackets() == packetCount && previousAddress instanceof InetSocketAddress previous) {
-            readUndecryptable(link, previous);
+        SocketAddress previousAddress = connection.getChannel().remoteSocketAddress();
+        long packetCount = connection.countReceivedPackets();
+        readUnchecked(connection, datagram, sender);
+        if (connection.countReceivedPackets() == packetCount && previousAddress instanceof InetSocketAddress previous) {
+            readUndecryptable(connection, previous);
         }
     }
 
     /** QUIC identifies a path by both addresses, so the recipient is always the bound address, even a wildcard. */
-    private void readUnchecked(QuicLink link, ByteBuf datagram, InetSocketAddress sender) {
+    private void readUnchecked(Connection connection, ByteBuf datagram, InetSocketAddress sender) {
         isBatchOpen = true;
-        isBatchUrgent |= link.isLocal();
-        ChannelHandlerContext codec = link.isInbound() ? codecs.getFirst() : codecs.getLast();
+        isBatchUrgent |= connection.isLocal();
+        ChannelHandlerContext codec = connection.isInbound() ? codecs.getFirst() : codecs.getLast();
         try {
             getHandler(codec).channelRead(codec, new DatagramPacket(datagram, localAddress, sender));
         } catch (Exception e) {
             socket.pipeline().fireExceptionCaught(e);
         }
-        WakeupCoalescer.getCurrent().setDelayRequested(!link.isLocal() && link.getPartialBytes() > 0);
+        WakeupCoalescer.getCurrent()
+                .setDelayRequested(!connection.isLocal() && connection.receiveMeter.getPartialBytes() > 0);
         // TLS advances when the batch ends, and the next datagram may need the keys that this one yields.
-        if (!link.isOpen()) {
+        if (!connection.isOpen()) {
             endBatch();
         }
     }
@@ -84,16 +85,16 @@ final class CodecPair {
      * A handshake completes while Netty sends, but Netty looks for that only after it has read a datagram, which would
      * cost a round trip. This makes it look, with a datagram that QUIC discards as undecryptable.
      */
-    void pollHandshake(QuicLink link) {
-        readUndecryptable(link, link.getRemoteAddress());
+    void pollHandshake(Connection connection) {
+        readUndecryptable(connection, connection.getRemoteAddress());
     }
 
-    private void readUndecryptable(QuicLink link, InetSocketAddress sender) {
+    private void readUndecryptable(Connection connection, InetSocketAddress sender) {
         ByteBuf datagram = socket.alloc()
                 .directBuffer(POLL_BYTES)
                 .writeByte(SHORT_HEADER_FLAGS)
-                .writeLong(link.getId());
-        readUnchecked(link, datagram.writeZero(POLL_BYTES - datagram.writerIndex()), sender);
+                .writeLong(connection.getId());
+        readUnchecked(connection, datagram.writeZero(POLL_BYTES - datagram.writerIndex()), sender);
     }
 
     void onReadComplete() {

@@ -5,21 +5,52 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicConnectionCloseEvent;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.wire.Hello;
+import org.zinder.zircon.core.wire.MessageCodec;
 
-/** Translates the events of a QUIC connection for its link, and handles its unreliable frames. */
-final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
-    private final QuicLink link;
+/** Handles the events of one connection: turns it into a link after the handshake, and passes its frames on. */
+final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> implements StreamReader.Listener {
+    final Connection connection;
+
     private final LinkContext linkContext;
+    private final Consumer<@Nullable Link> handshakeCallback;
     private final PacketTrain train = new PacketTrain();
+    private @Nullable StreamPool streams;
+    private @Nullable QuicLink link;
 
-    ConnectionHandler(QuicLink link, LinkContext linkContext) {
+    /** {@code handshakeCallback} runs once: with the link, or with null within {@link Transport#DIAL_TIMEOUT}. */
+    ConnectionHandler(
+            LinkContext linkContext,
+            long id,
+            InetSocketAddress remoteAddress,
+            Consumer<@Nullable Link> handshakeCallback) {
         super(ByteBuf.class);
-        this.link = link;
         this.linkContext = linkContext;
+        this.handshakeCallback = handshakeCallback;
+        this.connection = new Connection(linkContext.eventLoop(), id, remoteAddress);
+        connection.setCloseListener(() -> reportHandshake(null));
+    }
+
+    void attachChannel(QuicChannel channel) {
+        connection.setChannel(channel);
+        linkContext.connections().add(connection);
+        channel.attr(StreamReader.FACTORY).set(() -> new StreamReader(connection, linkContext.connections(), this));
+        channel.pipeline().addLast(this);
+        channel.closeFuture().addListener(_ -> {
+            connection.close("the channel closed");
+            linkContext.connections().remove(connection);
+        });
     }
 
     /** A resumed TLS session skips the trust manager, so the certificate is verified here in any case. */
@@ -28,15 +59,40 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
         QuicChannel channel = (QuicChannel) context.channel();
         try {
             var session = Objects.requireNonNull(channel.sslEngine()).getSession();
-            link.onAuthenticated(linkContext.trustManager().verify((X509Certificate) session.getPeerCertificates()[0]));
+            Member member = linkContext.trustManager().verify((X509Certificate) session.getPeerCertificates()[0]);
+            linkContext.connections().admitMember(connection, member);
+            if (!connection.isClosed()) {
+                streams = new StreamPool(connection);
+            }
         } catch (CertificateException | SSLPeerUnverifiedException e) {
-            link.fail("the peer's certificate is invalid");
+            connection.close("the peer's certificate is invalid");
+        }
+    }
+
+    /** A dialer's handshake completes before the acceptor has checked its certificate. Only the hello confirms that. */
+    @Override
+    public void onHello(Hello remote) {
+        Hello negotiated = Hello.LOCAL.negotiate(remote);
+        if (negotiated == null) {
+            connection.close("the peer's " + remote + " has no version in common with " + Hello.LOCAL);
+        } else if (connection.isHandshaking() && streams != null) {
+            connection.markOpen();
+            link = new QuicLink(streams, negotiated, linkContext.uplink(), linkContext.failures());
+            reportHandshake(link);
+        }
+    }
+
+    @Override
+    public void onMessage(ByteBuffer frame) {
+        connection.receiveMeter.chargeMessage();
+        if (link != null && connection.isOpen()) {
+            link.deliverMessage(MessageCodec.decode(frame));
         }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        link.chargeMessage();
+        connection.receiveMeter.chargeMessage();
         switch (DatagramFrame.decode(frame)) {
             case null -> {}
             case DatagramFrame.Keepalive() -> {}
@@ -44,10 +100,11 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
                 WakeupCoalescer.getCurrent().suspend();
                 train.recordProbe(
                                 probe, System.nanoTime(), linkContext.monitor().getEventLoopLagNanos())
-                        .ifPresent(bytesPerSecond -> link.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond)));
+                        .ifPresent(
+                                bytesPerSecond -> connection.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond)));
             }
             case DatagramFrame.ProbeResult(int bytesPerSecond) ->
-                linkContext.estimator().recordResult(link, bytesPerSecond);
+                linkContext.estimator().recordResult(connection, bytesPerSecond);
         }
     }
 
@@ -55,12 +112,16 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof QuicConnectionCloseEvent) {
-            link.fail("the peer closed the link");
+            connection.close("the peer closed the link");
         }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        link.fail(cause.getClass().getName());
+        connection.close(cause.getClass().getName());
+    }
+
+    private void reportHandshake(@Nullable Link result) {
+        linkContext.failures().runAndRecord("Handshake callback", () -> handshakeCallback.accept(result));
     }
 }

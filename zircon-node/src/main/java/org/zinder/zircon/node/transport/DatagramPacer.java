@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.zinder.zircon.core.support.TokenBucket;
 
 /**
- * Passes every outbound datagram of the node through one token bucket. {@link UplinkScheduler} releases a slice of a
+ * Passes every outbound datagram of the node through one token bucket. {@link UplinkDriver} releases a slice of a
  * message only while the balance is positive, so the queue here stays short and priorities stay effective. The queue
  * absorbs what QUIC sends by itself: acknowledgements, retransmissions and handshakes.
  */

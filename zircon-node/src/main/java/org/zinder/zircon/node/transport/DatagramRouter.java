@@ -30,8 +30,8 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     private @Nullable Consumer<Link> acceptor;
     private int batchAdmissionCount;
 
-    /** Set while the acceptor's codec reads the first datagram of this link. */
-    private @Nullable QuicLink admittedLink;
+    /** Set while the acceptor's codec reads the first datagram of this handler's connection. */
+    private @Nullable ConnectionHandler admittedHandler;
 
     DatagramRouter(LinkContext linkContext, CodecPair codecs, Admission admission, TrafficMeter meter) {
         super(DatagramPacket.class);
@@ -46,8 +46,8 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     }
 
     void onChannelAccepted(QuicChannel channel) {
-        Objects.requireNonNull(admittedLink, "the codec accepted a connection that was not admitted")
-                .attach(channel);
+        Objects.requireNonNull(admittedHandler, "the codec accepted a connection that was not admitted")
+                .attachChannel(channel);
     }
 
     @Override
@@ -55,15 +55,21 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         ByteBuf datagram = packet.content();
         meter.recordReceived(TrafficMeter.getWireBytes(datagram, packet.sender()));
         long id = ConnectionIds.readDestinationId(datagram);
-        QuicLink link = linkContext.links().find(id);
-        if (link == null) {
+        Connection connection = linkContext.connections().find(id);
+        if (connection == null) {
             admit(id, packet);
-        } else if (!link.recordDatagram()) {
             return;
-        } else if (ParityGroup.isParity(datagram)) {
-            restoreMissing(context, link, packet);
+        }
+
+        connection.recordDatagram();
+        // Dropping the datagrams of a peer that exceeds its message rate makes QUIC slow it down.
+        if (!connection.receiveMeter.isWithinMessageRate()) {
+            return;
+        }
+        if (ParityGroup.isParity(datagram)) {
+            restoreMissing(context, connection, packet);
         } else {
-            deliver(link, packet);
+            deliver(connection, packet);
         }
     }
 
@@ -86,7 +92,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         if (currentAcceptor == null
                 || batchAdmissionCount >= MAX_ADMISSIONS_PER_BATCH
                 || !admission.isValidInitial(packet.content(), id)
-                || !linkContext.links().canAccept(packet.sender())) {
+                || !linkContext.connections().canAccept(packet.sender())) {
             return;
         }
         admission.recordAdmission(id);
@@ -96,32 +102,32 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
                 currentAcceptor.accept(link);
             }
         };
-        admittedLink = new QuicLink(linkContext, id, packet.sender(), callback);
+        admittedHandler = new ConnectionHandler(linkContext, id, packet.sender(), callback);
         try {
-            deliver(admittedLink, packet);
+            deliver(admittedHandler.connection, packet);
         } finally {
-            admittedLink = null;
+            admittedHandler = null;
         }
     }
 
-    private void restoreMissing(ChannelHandlerContext context, QuicLink link, DatagramPacket parity) {
-        ByteBuf restored = link.getReceivedGroup().restoreMissing(context.alloc(), parity.content());
+    private void restoreMissing(ChannelHandlerContext context, Connection connection, DatagramPacket parity) {
+        ByteBuf restored = connection.redundancy.receivedGroup.restoreMissing(context.alloc(), parity.content());
         if (restored == null) {
             return;
         }
         // This check keeps a forged parity datagram from bypassing admission.
-        if (ConnectionIds.readDestinationId(restored) == link.getId()) {
-            codecs.read(link, restored, parity.sender());
+        if (ConnectionIds.readDestinationId(restored) == connection.getId()) {
+            codecs.read(connection, restored, parity.sender());
         } else {
             restored.release();
         }
     }
 
-    private void deliver(QuicLink link, DatagramPacket packet) {
+    private void deliver(Connection connection, DatagramPacket packet) {
         // The codec decrypts in place, so the datagram joins its group first.
-        if (!link.isLocal() && ParityGroup.isMember(packet.content())) {
-            link.getReceivedGroup().add(packet.content());
+        if (!connection.isLocal() && ParityGroup.isMember(packet.content())) {
+            connection.redundancy.receivedGroup.add(packet.content());
         }
-        codecs.read(link, packet.content().retain(), packet.sender());
+        codecs.read(connection, packet.content().retain(), packet.sender());
     }
 }

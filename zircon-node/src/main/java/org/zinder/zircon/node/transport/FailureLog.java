@@ -25,7 +25,16 @@ public final class FailureLog {
         this.output = output;
     }
 
-    public void recordFailure(String operationName, Throwable failure) {
+    /** Runs {@code operation}, and records what it throws instead of propagating it. */
+    public void runAndRecord(String operationName, Runnable operation) {
+        try {
+            operation.run();
+        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+            recordFailure(operationName, failure);
+        }
+    }
+
+    void recordFailure(String operationName, Throwable failure) {
         if (++failureCount <= MAX_LOGGED_FAILURES) {
             output.accept(operationName + " failed with " + failure.getClass().getName() + " at "
                     + Arrays.toString(failure.getStackTrace()));

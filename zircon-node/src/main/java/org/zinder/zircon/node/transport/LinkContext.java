@@ -5,8 +5,8 @@ import io.netty.channel.EventLoop;
 /** The parts of a transport that all its links share. */
 record LinkContext(
         EventLoop eventLoop,
-        LinkTable links,
-        UplinkScheduler scheduler,
+        ConnectionTable connections,
+        UplinkDriver uplink,
         MemberTrustManager trustManager,
         UplinkEstimator estimator,
         LivenessMonitor monitor,

@@ -19,14 +19,14 @@ final class LivenessMonitor {
 
     private static final double LAG_DECAY_PER_SWEEP = 0.8;
 
-    private final LinkTable links;
+    private final ConnectionTable connections;
     private volatile long sweepNanos;
     private volatile OptionalLong resumeNanos = OptionalLong.empty();
     private long sweepWallMillis;
     private volatile long eventLoopLagNanos;
 
-    LivenessMonitor(LinkTable links, long nowNanos, long wallMillis) {
-        this.links = links;
+    LivenessMonitor(ConnectionTable connections, long nowNanos, long wallMillis) {
+        this.connections = connections;
         this.sweepNanos = nowNanos;
         this.sweepWallMillis = wallMillis;
     }
@@ -58,22 +58,22 @@ final class LivenessMonitor {
         long lagNanos = Math.min(gapNanos - SWEEP_INTERVAL.toNanos(), SWEEP_INTERVAL.toNanos());
         long decayedLagNanos = (long) (eventLoopLagNanos * LAG_DECAY_PER_SWEEP);
         eventLoopLagNanos = Math.max(lagNanos, decayedLagNanos);
-        for (QuicLink link : links.getLinks()) {
-            if (!link.isOpen()) {
+        for (Connection connection : connections.getConnections()) {
+            if (!connection.isOpen()) {
                 continue;
             }
-            Liveness liveness = link.getLiveness();
+            Liveness liveness = connection.liveness;
             if (gapNanos > FATAL_PAUSE.toNanos()) {
-                link.fail("this process was paused");
+                connection.close("this process was paused");
             } else if (wasStopped) {
                 liveness.expectAnswer(nowNanos, TIMEOUT_AFTER_PAUSE);
-                link.sendKeepalive();
+                connection.sendKeepalive();
             } else if (liveness.isExpired(nowNanos)) {
-                link.fail("the peer stopped responding");
+                connection.close("the peer stopped responding");
             } else if (liveness.needsProbe(nowNanos)) {
-                link.sendKeepalive();
+                connection.sendKeepalive();
             }
-            link.refreshRoundTrip();
+            connection.refreshRoundTrip();
         }
     }
 }

@@ -43,7 +43,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private final InetSocketAddress localAddress;
     private final EventLoop eventLoop;
     private final SecureRandom random = new SecureRandom();
-    private final LinkTable links = new LinkTable();
+    private final ConnectionTable connections = new ConnectionTable();
     private final TrafficMeter meter = new TrafficMeter();
     private final Admission admission;
     private final DatagramPacer pacer;
@@ -66,16 +66,17 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 limit.orElse(UplinkEstimator.DEFAULT_BYTES_PER_SECOND),
                 limit.isPresent());
         CodecPair codecs = new CodecPair(socket);
-        RedundancyEncoder redundancy = new RedundancyEncoder(links, pacer, codecs);
+        RedundancyEncoder redundancy = new RedundancyEncoder(connections, pacer, codecs, this::getBacklogBytes);
+        UplinkEstimator estimator = new UplinkEstimator(pacer, limit);
         MemberTrustManager trustManager = new MemberTrustManager(credentials);
 
         this.linkContext = new LinkContext(
                 eventLoop,
-                links,
-                new UplinkScheduler(eventLoop, pacer, redundancy, codecs),
+                connections,
+                new UplinkDriver(eventLoop, pacer, redundancy, codecs, estimator::getBytesPerSecond),
                 trustManager,
-                new UplinkEstimator(pacer, limit),
-                new LivenessMonitor(links, System.nanoTime(), System.currentTimeMillis()),
+                estimator,
+                new LivenessMonitor(connections, System.nanoTime(), System.currentTimeMillis()),
                 new FailureLog());
         this.router = new DatagramRouter(linkContext, codecs, admission, meter);
         pipeline.addLast(redundancy, router);
@@ -124,12 +125,17 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
     /** Closes the links that may hold the most received data which QUIC has not delivered, up to {@code targetBytes}. */
     public void releaseReceiveBuffers(long targetBytes) {
-        eventLoop.execute(() -> links.releaseReceiveBuffers(targetBytes));
+        eventLoop.execute(() -> connections.releaseReceiveBuffers(targetBytes));
+    }
+
+    @Override
+    public long getQueueDelayNanos() {
+        return linkContext.uplink().scheduler.getQueueDelayNanos();
     }
 
     @Override
     public int countBackloggedLinks() {
-        return linkContext.scheduler().countWaitingGroups(Priority.FETCH);
+        return linkContext.uplink().scheduler.countBackloggedSources();
     }
 
     @Override
@@ -155,8 +161,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
     @Override
     public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
         long id = ConnectionIds.createDialerId(random);
-        QuicLink link = new QuicLink(linkContext, id, address, callback);
-        resolve(address, resolved -> connect(link, resolved));
+        ConnectionHandler handler = new ConnectionHandler(linkContext, id, address, callback);
+        resolve(address, resolved -> connect(handler, resolved));
     }
 
     @Override
@@ -187,16 +193,18 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private QuicTransport start() {
         startTimer(LivenessMonitor.SWEEP_INTERVAL, () -> {
             linkContext.monitor().sweep(System.nanoTime(), System.currentTimeMillis());
-            linkContext.estimator().sendTrainIfDue(links, System.nanoTime());
+            linkContext.estimator().sendTrainIfDue(connections, System.nanoTime());
         });
         startTimer(
                 STATISTICS_INTERVAL,
-                () -> meter.publish(
-                        links.countLinks(QuicLink::isOpen),
-                        linkContext.scheduler().getBacklogBytes()));
+                () -> meter.publish(connections.countConnections(Connection::isOpen), getBacklogBytes()));
         socket.closeFuture().addListener(closed -> timers.forEach(timer -> timer.cancel(false)));
         socket.config().setAutoRead(true);
         return this;
+    }
+
+    private long getBacklogBytes() {
+        return linkContext.uplink().scheduler.getQueuedBytes();
     }
 
     private void startTimer(Duration interval, Runnable task) {
@@ -218,30 +226,31 @@ public final class QuicTransport implements Transport, AutoCloseable {
         });
     }
 
-    private void connect(QuicLink link, InetSocketAddress address) {
-        if (link.isClosed() || address.isUnresolved() || !socket.isOpen() || !links.canDial()) {
-            link.fail("the address is unresolved, the socket is closed or MAX_OUTBOUND_LINKS is reached");
+    private void connect(ConnectionHandler handler, InetSocketAddress address) {
+        Connection connection = handler.connection;
+        if (connection.isClosed() || address.isUnresolved() || !socket.isOpen() || !connections.canDial()) {
+            connection.close("the address is unresolved, the socket is closed or MAX_OUTBOUND_LINKS is reached");
             return;
         }
-        link.setRemoteAddress(address);
+        connection.setRemoteAddress(address);
         QuicChannel.newBootstrap(socket)
                 .remoteAddress(address)
-                .localConnectionAddress(new QuicConnectionAddress(ConnectionIds.encode(link.getId())))
-                .remoteConnectionAddress(
-                        new QuicConnectionAddress(admission.createInitialId(ConnectionIds.getPeerId(link.getId()))))
+                .localConnectionAddress(new QuicConnectionAddress(ConnectionIds.encode(connection.getId())))
+                .remoteConnectionAddress(new QuicConnectionAddress(
+                        admission.createInitialId(ConnectionIds.getPeerId(connection.getId()))))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
                 .streamHandler(StreamReader.INITIALIZER)
                 .handler(new ChannelInitializer<QuicChannel>() {
                     @Override
                     protected void initChannel(QuicChannel channel) {
-                        link.attach(channel);
+                        handler.attachChannel(channel);
                     }
                 })
                 .connect()
-                .addListener(connection -> {
-                    if (!connection.isSuccess()) {
-                        link.fail("the handshake failed: "
-                                + connection.cause().getClass().getName());
+                .addListener(handshake -> {
+                    if (!handshake.isSuccess()) {
+                        connection.close("the handshake failed: "
+                                + handshake.cause().getClass().getName());
                     }
                 });
     }
@@ -257,9 +266,10 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
     private void closeLinksAndSocket() {
         pacer.close();
-        for (QuicLink link : links.getLinks()) {
-            link.close();
-            link.closeChannel();
+        linkContext.uplink().close();
+        for (Connection connection : connections.getConnections()) {
+            connection.close("the transport closed");
+            connection.closeChannel();
         }
         var unused = socket.close();
     }

@@ -8,20 +8,23 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DatagramPacket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Adds forward error correction to the datagrams that QUIC sends: a parity datagram after each message, and a second
  * copy of a small datagram that carries a message or a handshake step. See journal/transport.md for the gains.
  */
 final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
-    private final LinkTable links;
+    private final ConnectionTable connections;
     private final DatagramPacer pacer;
     private final CodecPair codecs;
-    private final List<QuicLink> linksToFlush = new ArrayList<>();
+    private final LongSupplier backlogBytes;
+    private final List<Connection> connectionsToFlush = new ArrayList<>();
 
-    RedundancyEncoder(LinkTable links, DatagramPacer pacer, CodecPair codecs) {
+    RedundancyEncoder(ConnectionTable connections, DatagramPacer pacer, CodecPair codecs, LongSupplier backlogBytes) {
+        this.backlogBytes = backlogBytes;
         this.codecs = codecs;
-        this.links = links;
+        this.connections = connections;
         this.pacer = pacer;
     }
 
@@ -35,65 +38,65 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
             promise.trySuccess();
             return;
         }
-        QuicLink link = links.find(ConnectionIds.getPeerId(ConnectionIds.readDestinationId(datagram)));
-        if (link == null || link.isLocal()) {
-            pacer.write(packet, promise, link != null && link.isLocal());
+        Connection connection = connections.find(ConnectionIds.getPeerId(ConnectionIds.readDestinationId(datagram)));
+        if (connection == null || connection.isLocal()) {
+            pacer.write(packet, promise, connection != null && connection.isLocal());
             return;
         }
-        if (linksToFlush.isEmpty() || linksToFlush.getLast() != link) {
-            linksToFlush.add(link);
+        if (connectionsToFlush.isEmpty() || connectionsToFlush.getLast() != connection) {
+            connectionsToFlush.add(connection);
         }
         if (ParityGroup.isMember(datagram)) {
-            link.getSentGroup().add(datagram);
-        } else if (link.isDuplicationRequested()) {
+            connection.redundancy.sentGroup.add(datagram);
+        } else if (connection.redundancy.isDuplicationRequested || connection.isHandshaking()) {
             pacer.write(packet.retainedDuplicate());
         }
         pacer.write(packet, promise, false);
-        int groupSize = ParityPolicy.getGroupSize(link.getNodeBacklogBytes());
+        int groupSize = ParityPolicy.getGroupSize(backlogBytes.getAsLong());
         // A parity datagram inside a packet train would distort its spacing.
-        if (link.getSentGroup().getMemberCount() >= groupSize && !pacer.isBursting()) {
-            writeParity(link);
+        if (connection.redundancy.sentGroup.getMemberCount() >= groupSize && !pacer.isBursting()) {
+            writeParity(connection);
         }
     }
 
     @Override
     public void flush(ChannelHandlerContext context) {
-        for (QuicLink link : linksToFlush) {
-            if (link.isAwaitingCertificate()) {
+        for (Connection connection : connectionsToFlush) {
+            if (connection.isAwaitingCertificate()) {
                 // Later, so that one parity datagram covers the flight that Netty sends in several steps.
-                context.executor().execute(() -> finishHandshakeFlight(link));
+                context.executor().execute(() -> finishHandshakeFlight(connection));
             } else {
-                link.clearDuplicationRequest();
-                finishGroup(link);
+                connection.redundancy.isDuplicationRequested = false;
+                finishGroup(connection);
             }
         }
-        linksToFlush.clear();
+        connectionsToFlush.clear();
         pacer.flush();
     }
 
     /** Ends the link's group, unless more datagrams of a message are about to follow. */
-    void finishGroup(QuicLink link) {
-        if (link.getSentGroup().getMemberCount() > 0 && !link.hasUnfinishedMessage()) {
-            writeParity(link);
+    void finishGroup(Connection connection) {
+        if (connection.redundancy.sentGroup.getMemberCount() > 0 && !connection.redundancy.hasUnfinishedMessage) {
+            writeParity(connection);
         }
     }
 
-    private void finishHandshakeFlight(QuicLink link) {
-        if (link.isAwaitingCertificate()) {
-            codecs.pollHandshake(link);
+    private void finishHandshakeFlight(Connection connection) {
+        if (connection.isAwaitingCertificate()) {
+            codecs.pollHandshake(connection);
         }
-        finishGroup(link);
+        finishGroup(connection);
         pacer.flush();
     }
 
     /** Without budget the group continues, so that both ends still agree on its members. */
-    private void writeParity(QuicLink link) {
-        if (!link.getParityPolicy().hasBudget()) {
+    private void writeParity(Connection connection) {
+        if (!connection.redundancy.policy.hasBudget()) {
             return;
         }
-        long destinationId = ConnectionIds.getPeerId(link.getId());
-        ByteBuf parity = link.getSentGroup().createParity(ByteBufAllocator.DEFAULT, destinationId);
-        link.getParityPolicy().recordParity(parity.readableBytes());
-        pacer.write(new DatagramPacket(parity, link.getRemoteAddress()));
+        long destinationId = ConnectionIds.getPeerId(connection.getId());
+        ByteBuf parity = connection.redundancy.sentGroup.createParity(ByteBufAllocator.DEFAULT, destinationId);
+        connection.redundancy.policy.recordParity(parity.readableBytes());
+        pacer.write(new DatagramPacket(parity, connection.getRemoteAddress()));
     }
 }

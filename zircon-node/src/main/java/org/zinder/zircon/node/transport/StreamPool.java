@@ -8,7 +8,6 @@ import io.netty.handler.codec.quic.QuicStreamType;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
-import org.zinder.zircon.core.host.Link;
 
 /**
  * The outbound streams of one link. Control messages share one stream, which keeps them in order. Any other message
@@ -22,19 +21,21 @@ final class StreamPool {
     private static final int REUSE_DELAY_ROUND_TRIPS = 2;
     private static final QuicStreamPriority CONTROL_PRIORITY = new QuicStreamPriority(0, false);
 
+    final Connection connection;
+
     private final QuicChannel channel;
-    private final Link link;
     private final QuicStreamChannel controlStream;
     private final ArrayDeque<IdleStream> idleStreams = new ArrayDeque<>(2);
     private int pooledStreamCount;
     private @Nullable QuicStreamChannel streamWithoutHello;
 
     /** Opens the control stream and sends the hello on it. */
-    StreamPool(QuicChannel channel, Link link) {
-        this.channel = channel;
-        this.link = link;
+    StreamPool(Connection connection) {
+        this.channel = connection.getChannel();
+        this.connection = connection;
         this.controlStream = createStream();
         var unusedPriority = controlStream.updatePriority(CONTROL_PRIORITY);
+        connection.redundancy.isDuplicationRequested = true;
         var unusedWrite = controlStream.writeAndFlush(
                 FrameDecoder.writeHello(channel.alloc().directBuffer(1)));
     }
@@ -66,7 +67,7 @@ final class StreamPool {
 
     void releaseStream(QuicStreamChannel stream) {
         if (!stream.equals(controlStream)) {
-            long reuseNanos = System.nanoTime() + REUSE_DELAY_ROUND_TRIPS * link.getRoundTripNanos();
+            long reuseNanos = System.nanoTime() + REUSE_DELAY_ROUND_TRIPS * connection.getRoundTripNanos();
             idleStreams.add(new IdleStream(stream, reuseNanos));
         }
     }

@@ -8,49 +8,59 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.quic.QuicStreamChannel;
 import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.core.wire.MalformedMessageException;
-import org.zinder.zircon.core.wire.MessageCodec;
 
-/** Delivers the frames of one inbound stream to its link. A stream lasts as long as the link. */
+/** Delivers the frames of one inbound stream. A stream lasts as long as its connection. */
 final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements FrameDecoder.Listener {
-    static final AttributeKey<QuicLink> LINK = AttributeKey.valueOf(StreamReader.class, "link");
+    static final AttributeKey<Supplier<StreamReader>> FACTORY = AttributeKey.valueOf(StreamReader.class, "factory");
 
     static final ChannelHandler INITIALIZER = new ChannelInitializer<QuicStreamChannel>() {
         @Override
         protected void initChannel(QuicStreamChannel stream) {
             stream.config().setRecvByteBufAllocator(ReusedReadBuffer.FOR_STREAMS);
-            stream.pipeline()
-                    .addLast(new StreamReader(stream.parent().attr(LINK).get()));
+            stream.pipeline().addLast(stream.parent().attr(FACTORY).get().get());
             // After a new stream, Netty reads no stream of the connection until it is asked to.
             stream.parent().read();
         }
     };
 
-    private final QuicLink link;
+    private final Connection connection;
+    private final ConnectionTable connections;
+    private final Listener listener;
     private final FrameDecoder decoder = new FrameDecoder(this);
     private boolean hasReadHello;
 
-    private StreamReader(QuicLink link) {
+    /** Its methods may throw {@link MalformedMessageException}, which closes the connection. */
+    interface Listener {
+        void onHello(Hello hello);
+
+        void onMessage(ByteBuffer frame);
+    }
+
+    StreamReader(Connection connection, ConnectionTable connections, Listener listener) {
         super(ByteBuf.class);
-        this.link = link;
+        this.connection = connection;
+        this.connections = connections;
+        this.listener = listener;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
-        if (!link.isClosed()) {
+        if (!connection.isClosed()) {
             decoder.decode(input);
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        link.fail("the peer ended a stream");
+        connection.close("the peer ended a stream");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        link.fail(
+        connection.close(
                 cause instanceof MalformedMessageException
                         ? cause.toString()
                         : cause.getClass().getName());
@@ -58,17 +68,17 @@ final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements
 
     @Override
     public void onFrameStart(int lengthBytes) {
-        link.addPartialBytes(lengthBytes);
+        connections.addPartialBytes(connection, lengthBytes);
     }
 
     @Override
     public void onFrame(ByteBuffer frame) {
-        link.addPartialBytes(-frame.capacity());
+        connections.addPartialBytes(connection, -frame.capacity());
         if (hasReadHello) {
-            link.onMessage(MessageCodec.decode(frame));
+            listener.onMessage(frame);
         } else {
             hasReadHello = true;
-            link.onHello(Hello.decode(frame));
+            listener.onHello(Hello.decode(frame));
         }
     }
 }

@@ -38,7 +38,7 @@ final class UplinkEstimator {
     private final long limitBytesPerSecond;
     private final CapacitySamples samples = new CapacitySamples();
     private volatile int bytesPerSecond;
-    private @Nullable QuicLink probedLink;
+    private @Nullable Connection probedConnection;
     private int trainId;
     private int trainLength = SHORT_TRAIN_LENGTH;
     private long intervalNanos = FIRST_INTERVAL_NANOS;
@@ -54,13 +54,14 @@ final class UplinkEstimator {
         return bytesPerSecond;
     }
 
-    void sendTrainIfDue(LinkTable links, long nowNanos) {
+    void sendTrainIfDue(ConnectionTable connections, long nowNanos) {
         if (limitBytesPerSecond < MIN_LIMIT_FOR_TRAINS_BYTES_PER_SECOND || nowNanos - trainNanos < intervalNanos) {
             return;
         }
         // On a busy link the congestion window would spread the train out.
-        List<QuicLink> candidates = links.getLinks().stream()
-                .filter(link -> link.isOpen() && !link.isLocal() && link.getQueuedBytes() == 0)
+        List<Connection> candidates = connections.getConnections().stream()
+                .filter(connection ->
+                        connection.isOpen() && !connection.isLocal() && !connection.redundancy.hasUnfinishedMessage)
                 .toList();
         if (!candidates.isEmpty() && pacer.canBurst()) {
             trainNanos = nowNanos;
@@ -72,11 +73,11 @@ final class UplinkEstimator {
     }
 
     /** Only the peer that was probed last may report, and only once. */
-    void recordResult(QuicLink link, int sampleBytesPerSecond) {
-        if (!link.equals(probedLink)) {
+    void recordResult(Connection connection, int sampleBytesPerSecond) {
+        if (!connection.equals(probedConnection)) {
             return;
         }
-        probedLink = null;
+        probedConnection = null;
         trainLength = sampleBytesPerSecond < MIN_LONG_TRAIN_BYTES_PER_SECOND ? SHORT_TRAIN_LENGTH : LONG_TRAIN_LENGTH;
         samples.add(sampleBytesPerSecond);
         samples.estimateBytesPerSecond().ifPresent(capacity -> {
@@ -86,8 +87,8 @@ final class UplinkEstimator {
         });
     }
 
-    private void sendTrain(QuicLink link) {
-        probedLink = link;
+    private void sendTrain(Connection connection) {
+        probedConnection = connection;
         trainId = (trainId + 1) & 0xff;
         List<DatagramFrame> probes = new ArrayList<>();
         for (int remainingCount = trainLength - 1; remainingCount >= 0; remainingCount--) {
@@ -95,6 +96,6 @@ final class UplinkEstimator {
         }
         // A long train that overflows a queue loses its last probe and gets no result.
         trainLength = SHORT_TRAIN_LENGTH;
-        pacer.writeBurst(() -> link.sendFrames(probes));
+        pacer.writeBurst(() -> connection.sendFrames(probes));
     }
 }

@@ -21,6 +21,7 @@ import org.zinder.zircon.core.host.Cryptography.Handshake;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.identity.Credentials;
 import org.zinder.zircon.node.identity.ForgedCredentials;
@@ -46,6 +47,7 @@ class TunnelHandshakeTest {
         assertThat(acceptance.answer().getSizeBytes()).isEqualTo(NodeCryptography.ANSWER_SIZE_BYTES);
         assertThat(established.middle()).isEqualTo(middle.getMember());
         assertThat(established.exit()).isEqualTo(credentials.getMember());
+        assertThat(established.protocol()).isEqualTo(Hello.LOCAL);
         TunnelMessage probe = new TunnelMessage.Probe(7);
         TunnelMessage receipt = new TunnelMessage.Receipt(7);
         assertThat(acceptance.cipher().open(established.cipher().seal(probe))).isEqualTo(probe);

@@ -112,8 +112,9 @@ class AdmissionTest {
         try (DatagramSocket stranger = new DatagramSocket(TestNetwork.ANY_PORT)) {
             // The member's datagrams are dropped from now on, because each would restore the link's address.
             network.run(() -> isForging.set(true));
-            ByteBuffer forged =
-                    ByteBuffer.allocate(FORGED_BYTES).put((byte) 0x40).putLong(((QuicLink) acceptorEnd.link).getId());
+            ByteBuffer forged = ByteBuffer.allocate(FORGED_BYTES)
+                    .put((byte) 0x40)
+                    .putLong(acceptorEnd.getConnection().getId());
             send(stranger, acceptor.transport().getLocalAddress(), forged.array());
             TestNetwork.await(forgeryArrived);
             network.send(acceptorEnd, TrafficClass.CONTROL, List.of(message));
@@ -161,7 +162,7 @@ class AdmissionTest {
     void peerAtItsLinkLimitIsRefusedWhileOthersConnect() throws Exception {
         Node acceptor = network.startNode();
         Node flooder = network.startNode();
-        for (int index = 0; index < LinkTable.MAX_INBOUND_LINKS_PER_PEER; index++) {
+        for (int index = 0; index < ConnectionTable.MAX_INBOUND_LINKS_PER_PEER; index++) {
             network.connect(flooder, acceptor);
         }
         assertThat(network.dial(flooder, acceptor.transport().getLocalAddress()))

@@ -72,6 +72,6 @@ class LinkEvolutionTest {
     }
 
     private QuicChannel getChannel() {
-        return ((QuicLink) local.link).getChannel();
+        return local.getConnection().getChannel();
     }
 }

@@ -56,15 +56,15 @@ class LinkFaultTest {
     @Test
     void longPauseClosesLinksButAWallClockStepDoesNot() throws Exception {
         LinkEnd local = network.connect(network.startNode(), network.startNode());
-        QuicLink link = (QuicLink) local.link;
-        LinkTable links = new LinkTable();
+        Connection link = local.getConnection();
+        ConnectionTable links = new ConnectionTable();
         links.add(link);
         network.run(() -> {
             long nowNanos = System.nanoTime();
             LivenessMonitor monitor = new LivenessMonitor(links, nowNanos, 0);
             monitor.sweep(nowNanos, TimeUnit.HOURS.toMillis(1));
             assertThat(link.isOpen()).isTrue();
-            assertThat(link.getLiveness().isExpired(nowNanos + Link.SILENCE_TIMEOUT.toNanos()))
+            assertThat(link.liveness.isExpired(nowNanos + Link.SILENCE_TIMEOUT.toNanos()))
                     .as("an answer is due")
                     .isTrue();
             monitor.sweep(nowNanos + TimeUnit.MINUTES.toNanos(1), TimeUnit.HOURS.toMillis(1));
@@ -76,12 +76,15 @@ class LinkFaultTest {
     @Test
     void excessOfIncompleteMessagesClosesOnlyTheLinkThatHoldsMost() throws Exception {
         Node node = network.startNode();
-        QuicLink flooded = (QuicLink) network.connect(node, network.startNode()).link;
-        QuicLink other = (QuicLink) network.connect(node, network.startNode()).link;
+        Connection flooded = network.connect(node, network.startNode()).getConnection();
+        ConnectionTable connections = new ConnectionTable();
+        Connection other = network.connect(node, network.startNode()).getConnection();
         network.run(() -> {
-            flooded.addPartialBytes(LinkTable.MAX_PARTIAL_MESSAGE_BYTES);
-            other.addPartialBytes(32_768);
-            other.addPartialBytes(32_768);
+            connections.add(flooded);
+            connections.add(other);
+            connections.addPartialBytes(flooded, ConnectionTable.MAX_PARTIAL_MESSAGE_BYTES);
+            connections.addPartialBytes(other, 32_768);
+            connections.addPartialBytes(other, 32_768);
             assertThat(flooded.isClosed()).isTrue();
             assertThat(other.isOpen()).isTrue();
         });
@@ -95,7 +98,7 @@ class LinkFaultTest {
         LinkEnd other = network.connect(network.startNode(), acceptor);
 
         network.run(() -> {
-            var unused = ((QuicLink) faulty.link)
+            var unused = faulty.getConnection()
                     .getChannel()
                     .writeAndFlush(Unpooled.wrappedBuffer(new byte[] {DatagramFrame.PROBE_TYPE}));
         });

@@ -71,7 +71,7 @@ class LinkGroupTest {
         Message smallFrame = createFrame(2, 100);
 
         long floodCount = 0;
-        while (floodCount < 6L * LinkGroup.MAX_MESSAGES_PER_SECOND) {
+        while (floodCount < 6L * ReceiveMeter.MAX_SOURCE_MESSAGES_PER_SECOND) {
             network.run(() -> readers.stream()
                     .filter(end -> end.link.getQueuedBytes() == 0)
                     .forEach(end ->
@@ -82,16 +82,16 @@ class LinkGroupTest {
         }
 
         double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-        assertThat((double) floodCount).isLessThan(LinkGroup.MAX_MESSAGES_PER_SECOND * (elapsedSeconds + 2));
+        assertThat((double) floodCount).isLessThan(ReceiveMeter.MAX_SOURCE_MESSAGES_PER_SECOND * (elapsedSeconds + 2));
     }
 
     @Test
     void readersOfOneHostLeaveHalfOfTheInboundLinks() throws Exception {
         Node victim = network.startNode();
         Node reader = network.startReader();
-        for (int linkCount = 1; linkCount <= LinkTable.MAX_INBOUND_LINKS / 2; linkCount++) {
+        for (int linkCount = 1; linkCount <= ConnectionTable.MAX_INBOUND_LINKS / 2; linkCount++) {
             network.connect(reader, victim);
-            if (linkCount % LinkTable.MAX_INBOUND_LINKS_PER_PEER == 0) {
+            if (linkCount % ConnectionTable.MAX_INBOUND_LINKS_PER_PEER == 0) {
                 reader = network.startReader();
             }
         }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.Transport;
 
 class LivenessMonitorTest {
-    private final LivenessMonitor monitor = new LivenessMonitor(new LinkTable(), 0, 0);
+    private final LivenessMonitor monitor = new LivenessMonitor(new ConnectionTable(), 0, 0);
     private Duration elapsed = Duration.ZERO;
 
     @Test

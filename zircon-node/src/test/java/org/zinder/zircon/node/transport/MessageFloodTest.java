@@ -139,7 +139,7 @@ class MessageFloodTest {
             Message smallFrame = createFrame(2, 100);
             long floodCount = 0;
 
-            while (floodCount < 6L * QuicLink.MAX_MESSAGES_PER_SECOND) {
+            while (floodCount < 6L * ReceiveMeter.MAX_MESSAGES_PER_SECOND) {
                 network.run(() ->
                         IntStream.range(0, 10_000).forEach(_ -> flooder.link.send(smallFrame, TrafficClass.CONTROL)));
                 network.send(other, TrafficClass.FETCH, List.of(CHUNK));
@@ -149,7 +149,7 @@ class MessageFloodTest {
 
             // One second is the burst. A further one covers the stream window, which fills behind a dropped datagram.
             double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-            assertThat((double) floodCount).isLessThan(QuicLink.MAX_MESSAGES_PER_SECOND * (elapsedSeconds + 2));
+            assertThat((double) floodCount).isLessThan(ReceiveMeter.MAX_MESSAGES_PER_SECOND * (elapsedSeconds + 2));
         }
     }
 }

@@ -19,6 +19,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.egress.FlowIds;
+import org.zinder.zircon.core.egress.Priority;
+import org.zinder.zircon.core.egress.QueueLimits;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.node.transport.TestNetwork.LinkEnd;
@@ -137,6 +140,20 @@ class QuicTransportTest {
     }
 
     @Test
+    void withdrawnChunksAreNeverSent() throws Exception {
+        Node acceptor = network.startNode();
+        LinkEnd local = network.connect(network.startNode(), acceptor);
+        network.run(() -> {
+            IntStream.of(1, 1, 1, 2)
+                    .forEach(tunnelId -> local.link.send(createFrame(tunnelId, CHUNK_BYTES), TrafficClass.FETCH));
+            assertThat(local.link.withdraw(FlowIds.of(1, true), _ -> true)).isEqualTo(3);
+        });
+
+        assertThat(take(take(acceptor.accepted()).messages)).isEqualTo(createFrame(2, CHUNK_BYTES));
+        network.run(() -> assertThat(local.link.getQueuedBytes()).isZero());
+    }
+
+    @Test
     void fullQueueRefusesItsClassOnly() throws Exception {
         LinkEnd local = network.connect(network.startNode(), network.startNode());
         Message chunk = createFrame(1, CHUNK_BYTES);
@@ -144,7 +161,8 @@ class QuicTransportTest {
             long acceptedCount = IntStream.range(0, 1000)
                     .filter(index -> local.link.send(chunk, TrafficClass.FETCH))
                     .count();
-            assertThat(acceptedCount * CHUNK_BYTES).isBetween(3L << 20, (long) Priority.FETCH.maxLinkQueueBytes);
+            assertThat(acceptedCount * CHUNK_BYTES)
+                    .isBetween(3L << 20, (long) QueueLimits.of(Priority.FETCH).maxLinkBytes());
             assertThat(local.link.getQueuedBytes()).isGreaterThan(acceptedCount * CHUNK_BYTES);
             assertThat(local.link.send(createFrame(1, 100), TrafficClass.FETCH)).isTrue();
             assertThat(local.link.send(chunk, TrafficClass.CONTROL)).isTrue();

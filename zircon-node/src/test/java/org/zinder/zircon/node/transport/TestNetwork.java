@@ -126,6 +126,10 @@ final class TestNetwork implements AutoCloseable {
             link.setListener(this);
         }
 
+        Connection getConnection() {
+            return ((QuicLink) link).getConnection();
+        }
+
         List<Message> takeMessages(int count) throws InterruptedException {
             List<Message> taken = new ArrayList<>();
             while (taken.size() < count) {

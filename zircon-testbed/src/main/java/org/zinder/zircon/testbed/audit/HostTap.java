@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
@@ -95,6 +96,11 @@ public final class HostTap {
         }
 
         @Override
+        public long getQueueDelayNanos() {
+            return host.transport().getQueueDelayNanos();
+        }
+
+        @Override
         public int countBackloggedLinks() {
             return host.transport().countBackloggedLinks();
         }
@@ -172,6 +178,16 @@ public final class HostTap {
         @Override
         public long getRoundTripNanos() {
             return delegate.getRoundTripNanos();
+        }
+
+        @Override
+        public long getQueueDelayNanos(long flowId) {
+            return delegate.getQueueDelayNanos(flowId);
+        }
+
+        @Override
+        public int withdraw(long flowId, Predicate<Message> filter) {
+            return delegate.withdraw(flowId, filter);
         }
 
         @Override

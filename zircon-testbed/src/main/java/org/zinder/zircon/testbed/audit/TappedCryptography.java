@@ -36,7 +36,10 @@ record TappedCryptography(Cryptography delegate, Supplier<Interceptor> intercept
                 }
                 interceptor.get().onHandshakeFinished(established.cipher());
                 return new Established(
-                        established.middle(), established.exit(), wrapCipher(established.cipher(), false));
+                        established.middle(),
+                        established.exit(),
+                        established.protocol(),
+                        wrapCipher(established.cipher(), false));
             }
         };
     }

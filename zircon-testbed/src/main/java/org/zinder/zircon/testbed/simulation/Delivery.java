@@ -1,12 +1,13 @@
 package org.zinder.zircon.testbed.simulation;
 
+import org.zinder.zircon.core.egress.Envelope;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.node.transport.ParityPolicy;
 
 /** A message from the call of {@link Link#send} to the receiver's listener. */
-final class Delivery extends ProcessEvent {
+final class Delivery extends ProcessEvent implements Envelope {
     final SimulatedLink receivingEnd;
     final Message message;
     final TrafficClass trafficClass;
@@ -25,6 +26,16 @@ final class Delivery extends ProcessEvent {
         this.message = message;
         this.trafficClass = trafficClass;
         this.sizeBytes = sizeBytes;
+    }
+
+    @Override
+    public Message message() {
+        return message;
+    }
+
+    @Override
+    public int sizeBytes() {
+        return sizeBytes;
     }
 
     @Override

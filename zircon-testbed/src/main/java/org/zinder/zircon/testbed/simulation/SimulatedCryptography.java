@@ -19,6 +19,7 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.model.TrustPolicy;
+import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.node.crypto.NodeCryptography;
 
 /**
@@ -90,7 +91,8 @@ public final class SimulatedCryptography implements Cryptography {
                 }
                 finished = true;
                 offer.firstNodes.forEach(process.node::addAddressHandler);
-                return new Established(channel.endorsed.middle, channel.exit, new ChannelEnd(channel, true));
+                return new Established(
+                        channel.endorsed.middle, channel.exit, Hello.LOCAL, new ChannelEnd(channel, true));
             }
         };
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
@@ -13,6 +14,7 @@ import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.TrafficSource;
 import org.zinder.zircon.core.wire.MessageCodec;
 import org.zinder.zircon.node.transport.ParityPolicy;
 import org.zinder.zircon.testbed.simulation.engine.Event;
@@ -40,8 +42,6 @@ final class SimulatedLink implements Link {
 
     /** The index of this end in its transport's list of open links. */
     int openIndex;
-
-    int queuedBytes;
 
     private final InetSocketAddress remoteAddress;
     private final int roundTripNanos;
@@ -114,8 +114,18 @@ final class SimulatedLink implements Link {
     }
 
     @Override
+    public long getQueueDelayNanos(long flowId) {
+        return process.uplink.scheduler.getQueueDelayNanos(this, flowId);
+    }
+
+    @Override
+    public int withdraw(long flowId, Predicate<Message> filter) {
+        return process.uplink.scheduler.withdraw(this, flowId, filter);
+    }
+
+    @Override
     public long getQueuedBytes() {
-        return queuedBytes;
+        return process.uplink.scheduler.getQueuedBytes(this);
     }
 
     @Override
@@ -152,6 +162,10 @@ final class SimulatedLink implements Link {
 
     SimulatedLink getRemoteEnd() {
         return remoteEnd;
+    }
+
+    TrafficSource getSource() {
+        return TrafficSource.of(getRemoteMember(), remoteAddress);
     }
 
     boolean isOpen() {
@@ -295,7 +309,7 @@ final class SimulatedLink implements Link {
     /** Counts a message, and returns whether the link is busy: more are queued, or at least two have just left. */
     private boolean recordActivity(long departureNanos) {
         int stepNanos = roundTripNanos / 2;
-        boolean busy = queuedBytes > 0 || activityNanos > departureNanos - stepNanos;
+        boolean busy = getQueuedBytes() > 0 || activityNanos > departureNanos - stepNanos;
         activityNanos = Math.clamp(activityNanos, departureNanos - roundTripNanos, departureNanos) + stepNanos;
         return busy;
     }
@@ -339,6 +353,7 @@ final class SimulatedLink implements Link {
         listener = null;
         heldDeliveries = null;
         endOutage();
+        process.uplink.scheduler.removeLink(this);
         process.transport.removeLink(this);
     }
 

@@ -56,13 +56,18 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
+    public long getQueueDelayNanos() {
+        return process.uplink.scheduler.getQueueDelayNanos();
+    }
+
+    @Override
     public int countBackloggedLinks() {
-        return process.uplink.countFetchFlows();
+        return process.uplink.scheduler.countBackloggedSources();
     }
 
     @Override
     public int getUplinkBytesPerSecond() {
-        return (int) (Uplink.PACED_SHARE * process.node.getConditions().uplinkBytesPerSecond());
+        return process.uplink.getPacedBytesPerSecond();
     }
 
     @Override

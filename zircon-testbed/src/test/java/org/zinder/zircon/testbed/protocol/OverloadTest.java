@@ -176,6 +176,11 @@ class OverloadTest {
         }
 
         @Override
+        public long getQueueDelayNanos() {
+            return delegate.getQueueDelayNanos();
+        }
+
+        @Override
         public int countBackloggedLinks() {
             return delegate.countBackloggedLinks();
         }

@@ -104,12 +104,12 @@ class SimulatedLinkTest {
         Endpoint receiver = createEndpoint(0, NatKind.NONE);
         sender.connect(receiver);
 
-        long acceptedCount = IntStream.range(0, 200)
+        long acceptedCount = IntStream.range(0, 300)
                 .filter(_ -> sender.link.send(CHUNK_MESSAGE, TrafficClass.FETCH))
                 .count();
-        network.runFor(Duration.ofSeconds(10));
+        network.runFor(Duration.ofSeconds(12));
 
-        assertThat(acceptedCount).isLessThan(200).isEqualTo(receiver.messages.size());
+        assertThat(acceptedCount).isBetween(250L, 257L).isEqualTo(receiver.messages.size());
         assertThat(sender.link.getQueuedBytes()).isZero();
     }
 

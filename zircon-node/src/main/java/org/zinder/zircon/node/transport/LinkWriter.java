@@ -1,0 +1,84 @@
+package org.zinder.zircon.node.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.quic.QuicStreamChannel;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.zinder.zircon.core.egress.FlowQueue;
+import org.zinder.zircon.core.egress.Priority;
+import org.zinder.zircon.core.wire.MessageCodec;
+
+/** Encodes the queued messages of one link, and writes them to its streams in slices. */
+final class LinkWriter {
+    /** Small messages are batched up to this size, so that they share datagrams. */
+    private static final int MIN_BATCH_BYTES = 4096;
+
+    private final Map<Priority, Batch> batches = new EnumMap<>(Priority.class);
+    private final StreamPool streams;
+
+    /** {@code write} completes when the congestion window and flow control have admitted the slice. */
+    record Slice(int sizeBytes, ChannelFuture write) {}
+
+    LinkWriter(StreamPool streams) {
+        this.streams = streams;
+    }
+
+    Connection getConnection() {
+        return streams.connection;
+    }
+
+    /** Continues the batch of the queue's priority, or starts one. The previous slice of that batch must be complete. */
+    Slice writeSlice(FlowQueue<?, QueuedMessage> queue, int maxSliceBytes) {
+        Batch batch = batches.get(queue.getPriority());
+        if (batch == null) {
+            batch = startBatch(queue);
+        }
+        int remainingBytes = batch.frames().readableBytes();
+        // A short remainder joins this slice, because by itself it would cost a timer and a datagram.
+        int sliceBytes = remainingBytes < maxSliceBytes + maxSliceBytes / 2 ? remainingBytes : maxSliceBytes;
+
+        getConnection().recordWrite();
+        getConnection().redundancy.isDuplicationRequested = true;
+        getConnection().redundancy.hasUnfinishedMessage = true;
+        return new Slice(sliceBytes, batch.stream().writeAndFlush(batch.frames().readRetainedSlice(sliceBytes)));
+    }
+
+    /** Must follow each completed slice. Returns whether it was the last one of its batch. */
+    boolean finishSlice(Priority priority) {
+        Batch batch = Objects.requireNonNull(batches.get(priority));
+        if (batch.frames().isReadable()) {
+            return false;
+        }
+
+        batches.remove(priority);
+        batch.frames().release();
+        streams.releaseStream(batch.stream());
+        getConnection().redundancy.hasUnfinishedMessage = !batches.isEmpty();
+        return true;
+    }
+
+    void releaseBuffers() {
+        batches.values().forEach(batch -> batch.frames().release());
+        batches.clear();
+    }
+
+    private Batch startBatch(FlowQueue<?, QueuedMessage> queue) {
+        QuicStreamChannel stream =
+                queue.getPriority() == Priority.CONTROL ? streams.getControlStream() : streams.acquireStream();
+        QueuedMessage first = queue.takeMessage();
+        ByteBuf frames = stream.alloc().directBuffer(FrameDecoder.MAX_HEADER_BYTES + first.sizeBytes());
+        Batch batch = new Batch(stream, frames);
+        batches.put(queue.getPriority(), batch);
+
+        streams.writeHelloIfNew(stream, frames);
+        FrameDecoder.writeFrame(MessageCodec.encode(first.message()), frames);
+        while (queue.hasWaitingMessage() && frames.readableBytes() < MIN_BATCH_BYTES) {
+            FrameDecoder.writeFrame(MessageCodec.encode(queue.takeMessage().message()), frames);
+        }
+        return batch;
+    }
+
+    private record Batch(QuicStreamChannel stream, ByteBuf frames) {}
+}

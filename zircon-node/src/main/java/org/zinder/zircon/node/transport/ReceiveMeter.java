@@ -1,0 +1,48 @@
+package org.zinder.zircon.node.transport;
+
+import org.zinder.zircon.core.support.TokenBucket;
+
+/** What the peer of one connection has sent: its message rate and its incomplete messages. */
+final class ReceiveMeter {
+    static final int MAX_MESSAGES_PER_SECOND = 20_000;
+
+    /** Twice a connection's rate, so that one reader cannot throttle the others behind its NAT. */
+    static final int MAX_SOURCE_MESSAGES_PER_SECOND = 2 * MAX_MESSAGES_PER_SECOND;
+
+    private final TokenBucket budget = createBudget(MAX_MESSAGES_PER_SECOND);
+    private TokenBucket sourceBudget = createBudget(MAX_SOURCE_MESSAGES_PER_SECOND);
+    private long partialBytes;
+    private long deliveredBytes;
+
+    /** More connections must give a source no more messages. */
+    void shareSourceBudget(ReceiveMeter other) {
+        sourceBudget = other.sourceBudget;
+    }
+
+    void chargeMessage() {
+        budget.consume(1);
+        sourceBudget.consume(1);
+    }
+
+    boolean isWithinMessageRate() {
+        return budget.getTokens() >= 0 && sourceBudget.getTokens() >= 0;
+    }
+
+    /** A negative {@code deltaBytes} completes a message. */
+    void addPartialBytes(long deltaBytes) {
+        partialBytes += deltaBytes;
+        deliveredBytes -= Math.min(0, deltaBytes);
+    }
+
+    long getPartialBytes() {
+        return partialBytes;
+    }
+
+    long getDeliveredBytes() {
+        return deliveredBytes;
+    }
+
+    private static TokenBucket createBudget(int messagesPerSecond) {
+        return new TokenBucket(System::nanoTime, messagesPerSecond, messagesPerSecond);
+    }
+}
