@@ -1,5 +1,6 @@
 package org.zinder.zircon.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -11,11 +12,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.name.NameKey;
 import org.zinder.zircon.node.client.LocalSource;
 import org.zinder.zircon.node.client.SourceFilter;
 import org.zinder.zircon.node.client.Uploader;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.config.Units;
+import org.zinder.zircon.node.identity.NameKeyFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -53,7 +56,24 @@ final class PutCommand extends TransferCommand {
     @Option(names = "--dry-run", description = "Print the paths that would be published, and send nothing.")
     boolean isDryRun;
 
-    record Report(String link, String name) {}
+    @Option(
+            names = "--name-key",
+            paramLabel = "KEY_FILE",
+            description = "Also make it the next edition of this name (see 'zircon name create'). The printed link is"
+                    + " that of the edition, and never changes.")
+    @Nullable
+    Path nameKeyFile;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Report(
+            String link,
+            String name,
+            @Nullable String nameLink,
+            @Nullable Long edition) {
+        Report(String link, String name) {
+            this(link, name, null, null);
+        }
+    }
 
     record DryRunReport(String name, long fileCount, long sizeBytes, List<String> paths) {}
 
@@ -63,6 +83,7 @@ final class PutCommand extends TransferCommand {
             // Java resolves the empty path to the working directory, which an unset shell variable must not publish.
             throw new IllegalArgumentException("PATH is empty");
         }
+        NameKey nameKey = nameKeyFile == null ? null : NameKeyFile.read(nameKeyFile);
         if (isDryRun) {
             printDryRun();
             return ExitCode.SUCCESS;
@@ -78,6 +99,9 @@ final class PutCommand extends TransferCommand {
             } else {
                 report = publishPath(progressBar);
             }
+        }
+        if (nameKey != null) {
+            report = publishEdition(nameKey, report);
         }
         if (printsJson) {
             printJson(report);
@@ -100,6 +124,19 @@ final class PutCommand extends TransferCommand {
         LocalSource source = scanSource();
         FileLink link = createUploader(progressBar).upload(source);
         return new Report(link.toUri(), source.getMetadata().name());
+    }
+
+    private Report publishEdition(NameKey nameKey, Report content) throws IOException {
+        try {
+            ZirconClient client = new ZirconClient(dataDirectory.requireEndpoint());
+            long number = client.publishEdition(nameKey, FileLink.parse(content.link()))
+                    .number();
+            printNotice("published as edition " + number);
+            return new Report(content.link(), content.name(), nameKey.getLink().toUri(), number);
+        } catch (IOException | RuntimeException e) {
+            printNotice("the content is saved; to finish, run: zircon name publish KEY_FILE " + content.link());
+            throw e;
+        }
     }
 
     private boolean isStream() throws IOException {
@@ -128,6 +165,10 @@ final class PutCommand extends TransferCommand {
     private LocalSource scanSource() throws IOException {
         SourceFilter filter = new SourceFilter(includesHidden, excludePatterns);
         LocalSource source = new LocalSource(path, name, filter);
+        if (nameKeyFile != null && source.containsFile(nameKeyFile)) {
+            throw new IllegalArgumentException(
+                    "PATH includes the private key " + nameKeyFile + "; move the key elsewhere, or use --exclude");
+        }
         source.getSkippedPaths().forEach((skippedPath, reason) -> {
             switch (reason) {
                 case HIDDEN ->

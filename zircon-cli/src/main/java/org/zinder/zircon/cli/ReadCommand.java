@@ -63,7 +63,8 @@ abstract class ReadCommand extends TransferCommand {
     }
 
     /** Tries the path exactly as it was given first, so that a correct link costs no additional fetch. */
-    final <T> T readPastedTarget(ZirconClient client, LinkTarget pasted, TargetReader<T> reader) throws IOException {
+    final <T> T readPastedTarget(ZirconClient client, LinkTarget argument, TargetReader<T> reader) throws IOException {
+        LinkTarget pasted = client.resolveLink(argument);
         try {
             return reader.readTarget(pasted);
         } catch (TransferException e) {

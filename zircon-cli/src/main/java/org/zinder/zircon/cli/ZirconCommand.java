@@ -92,6 +92,7 @@ public final class ZirconCommand {
         subcommands.put("get", GetCommand.class);
         subcommands.put("put", PutCommand.class);
         subcommands.put("check", CheckCommand.class);
+        subcommands.put("name", NameCommand.class);
 
         // Running a node or a network.
         subcommands.put("node", NodeCommand.class);

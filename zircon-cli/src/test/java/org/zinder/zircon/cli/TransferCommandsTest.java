@@ -63,6 +63,34 @@ class TransferCommandsTest {
     }
 
     @Test
+    void nameLeadsToTheNewestEditionOfADirectory() throws Exception {
+        String name = runProcess("", "name", "create", "site.key").getOutput();
+        assertThat(runProcess("", "name", "create", "site.key").stderr()).contains("already exists");
+        assertThat(runProcess("", "get", name, "--data-dir", readerDirectory).exitCode())
+                .isEqualTo(3);
+        assertThat(runProcess("", "put", ".", "--name-key", "site.key", "--data-dir", publisherDirectory)
+                        .stderr())
+                .contains("includes the private key");
+
+        Path page = Files.createDirectory(directory.resolve("site")).resolve("a.txt");
+        String[] put = {"put", "site", "--name-key", "site.key", "--data-dir", publisherDirectory};
+        Files.writeString(page, "first");
+        String firstLink = runProcess("", put).getOutput();
+        Files.writeString(page, "second");
+        assertThat(runProcess("", put).getOutput()).isNotEqualTo(firstLink);
+        assertThat(runProcess("", "get", name + "/a.txt", "-o", "-", "--data-dir", readerDirectory)
+                        .getOutput())
+                .isEqualTo("second");
+
+        assertThat(runProcess("", "name", "publish", "site.key", firstLink, "--json", "--data-dir", publisherDirectory)
+                        .getOutput())
+                .contains("\"edition\":3");
+        assertThat(runProcess("", "name", "resolve", name, "--data-dir", readerDirectory)
+                        .getOutput())
+                .isEqualTo(firstLink);
+    }
+
+    @Test
     void directoryIsPublishedCheckedAndFetchedWithOnlyAnInvite() throws Exception {
         byte[] content = new byte[300_000];
         new Random(1).nextBytes(content);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.ChunkSession;
@@ -36,12 +35,14 @@ public final class NamePublisher {
     private @Nullable NameRecord previous;
     private int attemptCount;
 
-    /**
-     * What to publish.
-     *
-     * @param precondition tests the link of the current edition, which is null if there is none
-     */
-    public record Request(NameKey key, FileLink content, Predicate<@Nullable FileLink> precondition) {
+    /** Decides whether the content may follow the name's current edition. */
+    public interface Precondition {
+        /** {@code currentLink} is null if the name has no edition. */
+        boolean acceptsEdition(@Nullable FileLink currentLink);
+    }
+
+    /** What to publish. */
+    public record Request(NameKey key, FileLink content, Precondition precondition) {
         public Request {
             Edition.requirePermanent(content);
         }
@@ -80,7 +81,7 @@ public final class NamePublisher {
     private void startAttempt() {
         FileLink currentLink = previous == null ? null : previous.edition().link();
         // An earlier attempt may have written the content without learning that it was the only one.
-        if (!request.content().equals(currentLink) && !request.precondition().test(currentLink)) {
+        if (!request.content().equals(currentLink) && !request.precondition().acceptsEdition(currentLink)) {
             callback.accept(Failure.CONFLICT);
             return;
         }

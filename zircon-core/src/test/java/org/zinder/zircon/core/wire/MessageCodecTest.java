@@ -32,11 +32,14 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
 
 class MessageCodecTest {
     private static final Chunk CHUNK = Chunk.of(new byte[Chunk.SIZE_BYTES]);
+    private static final Chunk SIGNED_CHUNK =
+            SignedChunk.sign(new byte[32], new byte[SignedChunk.SALT_BYTES], 1, new byte[SignedChunk.PAYLOAD_BYTES]);
     private static final StampedChunk STAMPED = new StampedChunk(CHUNK, Opaque.of(new byte[64]));
     private static final NodeId ID = new NodeId(-1, 2);
     private static final InetSocketAddress ADDRESS = new InetSocketAddress(InetAddress.ofLiteral("192.0.2.1"), 65_535);
@@ -59,6 +62,7 @@ class MessageCodecTest {
         queries.forEach(query -> messages.add(new Message.Request(-7, query)));
         Stream.of(
                         new FetchResult.Found(CHUNK),
+                        new FetchResult.Found(SIGNED_CHUNK),
                         FetchResult.NOT_FOUND,
                         FetchResult.RETRY_LATER,
                         new Answer.ReplicaCount(List.of(4, 3, 3, 2)),
@@ -152,10 +156,11 @@ class MessageCodecTest {
                 new TunnelMessage.Submit(3, new Operation.Fetch(CHUNK.getKey()), new ColorSet(7)),
                 new TunnelMessage.Submit(4, new Operation.Insert(STAMPED), new ColorSet(1)),
                 new TunnelMessage.Result(5, FetchResult.NOT_FOUND),
+                new TunnelMessage.Result(7, new FetchResult.Found(SIGNED_CHUNK)),
                 new TunnelMessage.Result(6, new FetchResult.Found(CHUNK)));
         for (TunnelMessage message : messages) {
             byte[] bytes = TunnelMessageCodec.encode(message);
-            assertThat(bytes.length).isIn(64, 32_896);
+            assertThat(bytes.length).isIn(64, 464, 32_896);
             assertThat(TunnelMessageCodec.decode(ByteBuffer.wrap(bytes))).isEqualTo(message);
         }
     }

@@ -37,6 +37,7 @@ class StorageCodecTest {
                         new StorageQuery.Probe(KEY),
                         new StorageQuery.Verify(KEY),
                         new StorageQuery.Read(KEY),
+                        new StorageQuery.ReadNewer(KEY, -1),
                         new StorageQuery.Pull(KEY, 3, true),
                         new StorageQuery.Compare(Arc.WHOLE_RING, new KeySummary(1, -2)))
                 .forEach(query -> messages.add(new Message.Request(1, query)));

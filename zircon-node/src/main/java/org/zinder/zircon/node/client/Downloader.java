@@ -35,7 +35,7 @@ public final class Downloader {
 
     /** Writes one file to {@code output}, and returns its size. */
     public long download(LinkTarget target, OutputStream output) throws IOException {
-        try (ResumingStream stream = new ResumingStream(client, target, 0, ZirconClient.TO_END)) {
+        try (ResumingStream stream = new ResumingStream(client, client.resolveLink(target), 0, ZirconClient.TO_END)) {
             if (stream.getContent().kind() == ContentKind.DIRECTORY) {
                 throw new IllegalArgumentException(
                         "the link names a directory, which cannot be written to a stream; append /PATH to select a file");
@@ -49,7 +49,8 @@ public final class Downloader {
      * Saves to {@code output}, and replaces a file of that name. If {@code output} is a directory, saves in it under
      * the published name, which never replaces anything, since the publisher chose it. Returns once the result is durable.
      */
-    public Result download(LinkTarget target, Path output) throws IOException {
+    public Result download(LinkTarget requested, Path output) throws IOException {
+        LinkTarget target = client.resolveLink(requested);
         boolean usesPublishedName = Files.isDirectory(output);
         try (StagingDirectory staging = new StagingDirectory(getParent(output), target)) {
             long verifiedBytes = verifyPartialFile(staging);

@@ -84,6 +84,11 @@ public final class LocalSource {
         return entries.stream().map(Entry::relativePath).toList();
     }
 
+    /** Whether {@code file} is among those that would be published. */
+    public boolean containsFile(Path file) throws IOException {
+        return Files.isRegularFile(file) && entries.stream().map(Entry::path).anyMatch(file.toRealPath()::equals);
+    }
+
     public long getFileCount() {
         return entries.stream()
                 .filter(entry -> !entry.relativePath().endsWith("/"))

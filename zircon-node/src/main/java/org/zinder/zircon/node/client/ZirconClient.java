@@ -10,6 +10,7 @@ import java.io.InputStreamReader;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,11 @@ import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.name.Edition;
+import org.zinder.zircon.core.name.NameKey;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.identity.BulletinFile;
+import org.zinder.zircon.node.identity.NameKeyFile;
 import org.zinder.zircon.node.runtime.StatusReport;
 import org.zinder.zircon.node.transfer.FileHealth;
 import org.zinder.zircon.node.transfer.HealthSummary;
@@ -111,6 +115,37 @@ public final class ZirconClient {
         return FileLink.parse(request.receiveJson().path("link").asString());
     }
 
+    /** Makes {@code content} the next edition of a name, whatever its current one is. Returns once that is saved. */
+    public Edition publishEdition(NameKey key, FileLink content) throws IOException {
+        return postEdition(Map.of("key", NameKeyFile.toText(key), "editionLink", content.toUri()));
+    }
+
+    /**
+     * Publishes only on top of the edition with the link {@code expectedPrevious}, or for null as the first edition.
+     * Otherwise fails with {@link TransferException.Reason#CONTENT_CHANGED}.
+     */
+    public Edition publishEdition(NameKey key, FileLink content, @Nullable FileLink expectedPrevious)
+            throws IOException {
+        String previous = expectedPrevious == null ? "" : expectedPrevious.toUri();
+        return postEdition(
+                Map.of("key", NameKeyFile.toText(key), "editionLink", content.toUri(), "previous", previous));
+    }
+
+    /** The newest edition of {@code name}. */
+    public Edition resolveName(FileLink name) throws IOException {
+        return readEdition(createGet("/v1/names/" + name.getId()).receiveJson());
+    }
+
+    /** The permanent link of the newest edition if {@code link} is a name, and otherwise {@code link} itself. */
+    public FileLink resolveLink(FileLink link) throws IOException {
+        return link.isName() ? resolveName(link).link() : link;
+    }
+
+    /** Resolves the link of {@code target}, so that several requests read the same edition. */
+    public LinkTarget resolveLink(LinkTarget target) throws IOException {
+        return new LinkTarget(resolveLink(target.link()), target.path());
+    }
+
     /** The progress of the upload, or empty if it has not started or has ended. */
     public Optional<UploadProgress> getUploadProgress(String uploadId) throws IOException {
         try {
@@ -176,6 +211,16 @@ public final class ZirconClient {
         } catch (IOException e) {
             throw new TransferException(TransferException.Reason.RETRY_LATER, "the node aborted the check");
         }
+    }
+
+    private Edition postEdition(Map<String, String> fields) throws IOException {
+        return readEdition(postJson("/v1/editions", fields, JsonNode.class));
+    }
+
+    private static Edition readEdition(JsonNode json) {
+        return new Edition(
+                json.path("edition").asLong(),
+                FileLink.parse(json.path("editionLink").asString()));
     }
 
     private ApiRequest createGet(String pathAndQuery) throws IOException {

@@ -78,6 +78,11 @@ public final class ApiServer implements AutoCloseable {
         router.addPrefixRoute(GET, "/v1/uploads/", Access.FULL, files::getUploadProgress);
         router.addPrefixRoute(GET, "/v1/files/", Access.READ, guard.wrapPrefixHandler(files::getFile));
         router.addPrefixRoute(GET, "/v1/checks/", Access.READ, guard.wrapPrefixHandler(files::checkFile));
+        var names = new NameEndpoints(service.getNames());
+        router.addRoute(POST, "/v1/names", Access.FULL, names::createName);
+        router.addPrefixRoute(GET, "/v1/names/", Access.READ, guard.wrapPrefixHandler(names::resolveName));
+        router.addRoute(POST, "/v1/editions", Access.FULL, guard.wrapHandler(names::publishEdition));
+
         var tickets = new TicketEndpoints(service);
         router.addRoute(POST, "/v1/tickets", Access.READ, guard.wrapHandler(tickets::createTicket));
         router.addPrefixRoute(GET, "/v1/tickets/", Access.READ, tickets::getProgress);

@@ -14,6 +14,7 @@ import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
@@ -54,6 +55,8 @@ final class ChunkEndpoints {
         Problem retryLater = Problem.retryLater("the chunk could not be fetched; retry later");
         Duration timeout = fetchTimeout.minusNanos(nanoClock.getAsLong() - startNanos);
         switch (awaitResult(fetch, timeout, FetchResult.RETRY_LATER)) {
+            case FetchResult.Found(SignedChunk _) ->
+                throw Problem.badRequest("the key belongs to a name; use GET /v1/names");
             case FetchResult.Found(Chunk chunk) ->
                 exchange.sendBytes(HttpResponseStatus.OK, "application/octet-stream", chunk.getBytes());
             case FetchResult.NotFound _ -> throw Problem.notFound("the network holds no chunk with this key");
@@ -71,6 +74,9 @@ final class ChunkEndpoints {
             throw Problem.badRequest("the body must have exactly " + Chunk.SIZE_BYTES + " bytes, got " + bytes.length);
         }
         Chunk chunk = Chunk.of(bytes);
+        if (chunk instanceof SignedChunk) {
+            throw Problem.badRequest("the body is a record of a name; publish it with POST /v1/editions");
+        }
         try {
             TransferException.requireSaved(
                     awaitResult(network.getSharedSession().insert(chunk), INSERT_TIMEOUT, InsertResult.RETRY_LATER));

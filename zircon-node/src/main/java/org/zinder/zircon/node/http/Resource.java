@@ -30,7 +30,9 @@ record Resource(LinkTarget target, boolean directory, String name, String mediaT
     }
 
     /** Throws a 404 {@link Problem} if the path does not exist. */
-    static Resource resolveTarget(Publication publication, LinkTarget target) throws IOException {
+    static Resource resolveTarget(Publication publication, LinkTarget requested) throws IOException {
+        // An entity tag or a ticket must stand for one edition of a name.
+        LinkTarget target = new LinkTarget(publication.getLink(), requested.path());
         Metadata metadata = publication.getMetadata();
         Optional<FileEntry> file = publication.findFile(target.path());
         if (file.isPresent() && metadata.kind() == ContentKind.FILE) {

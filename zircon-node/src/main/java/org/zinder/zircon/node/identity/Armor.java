@@ -17,14 +17,15 @@ import java.util.regex.Pattern;
 import org.zinder.zircon.core.model.Sha256;
 
 /**
- * The text form of an invite, an authority or a bulletin: a version, a payload and a checksum, in Base64 between two marker lines.
+ * The text form of an invite, an authority, a bulletin or a name key: a version, a payload and a checksum, in Base64 between two marker lines.
  * The reader ignores every character outside the Base64 alphabet, so line breaks, e-mail quoting and replaced dashes
  * change nothing, and the checksum catches all other damage.
  */
 enum Armor {
     INVITE(2),
     AUTHORITY(1),
-    BULLETIN(1);
+    BULLETIN(1),
+    NAME_KEY(1);
 
     static final int MAX_TEXT_BYTES = 1 << 20;
 
@@ -130,15 +131,15 @@ enum Armor {
     }
 
     private String formatMarker(String boundary) {
-        return "-----" + boundary + " ZIRCON " + name() + "-----";
+        return "-----" + boundary + " ZIRCON " + name().replace('_', ' ') + "-----";
     }
 
     private String getNoun() {
-        return name().toLowerCase(Locale.ROOT);
+        return name().replace('_', ' ').toLowerCase(Locale.ROOT);
     }
 
     private String getNounWithArticle() {
-        return (this == BULLETIN ? "a " : "an ") + getNoun();
+        return (this == INVITE || this == AUTHORITY ? "an " : "a ") + getNoun();
     }
 
     private InvalidIdentityException createError(String predicate) {

@@ -23,6 +23,7 @@ public final class FileService {
     private record Reference(SharedContent content, int count) {}
 
     private final ChunkNetwork network;
+    private final NameService names;
     private final MemoryBudget budget;
     private final SecureRandom random = new SecureRandom();
     private final Map<FileLink, Reference> openLinks = new HashMap<>();
@@ -40,6 +41,7 @@ public final class FileService {
 
     public FileService(ChunkNetwork network, long memoryBudgetBytes) {
         this.network = network;
+        names = new NameService(network);
         budget = new MemoryBudget(memoryBudgetBytes);
     }
 
@@ -59,9 +61,7 @@ public final class FileService {
             Metadata metadata, InputStream content, @Nullable String uploadId, @Nullable String resumeToken)
             throws IOException {
         if (!network.canInsert()) {
-            throw new TransferException(
-                    TransferException.Reason.NOT_PUBLISHER,
-                    "publishing needs a node with a publisher invite that holds the current stamp key");
+            throw TransferException.createNotPublisher();
         }
         Upload upload = new Upload(
                 resumeToken == null
@@ -86,8 +86,13 @@ public final class FileService {
         return Optional.ofNullable(uploads.get(uploadId)).map(Upload::getProgress);
     }
 
-    /** Fetches the root, unless another open {@link Publication} of this link already has it. */
-    public Publication open(FileLink link) throws IOException {
+    public NameService getNames() {
+        return names;
+    }
+
+    /** Resolves a name, and fetches the root unless another open {@link Publication} already has it. */
+    public Publication open(FileLink linkOrName) throws IOException {
+        FileLink link = names.resolveLink(linkOrName);
         SharedContent content = retainContent(link);
         try {
             return new Publication(content, content.getTree().getManifest(), () -> releaseContent(link));

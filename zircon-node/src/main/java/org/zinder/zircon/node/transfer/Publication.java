@@ -12,6 +12,7 @@ import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Manifest;
 import org.zinder.zircon.core.file.Metadata;
 
@@ -32,6 +33,11 @@ public final class Publication implements AutoCloseable {
         this.content = content;
         this.manifest = manifest;
         this.onClose = onClose;
+    }
+
+    /** The permanent link, also if a name was opened. */
+    public FileLink getLink() {
+        return content.getLink();
     }
 
     public Metadata getMetadata() {

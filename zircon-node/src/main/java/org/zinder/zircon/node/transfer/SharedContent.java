@@ -27,6 +27,10 @@ final class SharedContent {
         this.budget = budget;
     }
 
+    FileLink getLink() {
+        return link;
+    }
+
     ChunkTree getTree() throws IOException {
         Blocking.acquireLock(treeLock);
         try {

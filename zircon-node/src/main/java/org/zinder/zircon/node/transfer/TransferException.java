@@ -16,7 +16,10 @@ public final class TransferException extends IOException {
         NOT_PUBLISHER,
         /** The volunteers have no space for the copies of a chunk. */
         NETWORK_FULL,
-        /** The content differs from the one that the resume token covers. Publish it again without the token. */
+        /**
+         * The content differs from the one that the resume token covers: publish it again without the token. Or a name's
+         * edition differs from the expected one: resolve it, and publish again.
+         */
         CONTENT_CHANGED
     }
 
@@ -32,11 +35,20 @@ public final class TransferException extends IOException {
         switch (result) {
             case SAVED -> {}
             case RETRY_LATER -> throw new TransferException(Reason.RETRY_LATER, "too few replicas confirmed a chunk");
-            case NETWORK_FULL ->
-                throw new TransferException(
-                        Reason.NETWORK_FULL,
-                        "the network is full: it needs more volunteers or larger quotas before it can save more");
+            case NETWORK_FULL -> throw createNetworkFull();
         }
+    }
+
+    static TransferException createNetworkFull() {
+        return new TransferException(
+                Reason.NETWORK_FULL,
+                "the network is full: it needs more volunteers or larger quotas before it can save more");
+    }
+
+    static TransferException createNotPublisher() {
+        return new TransferException(
+                Reason.NOT_PUBLISHER,
+                "publishing needs a node with a publisher invite that holds the current stamp key");
     }
 
     public Reason getReason() {

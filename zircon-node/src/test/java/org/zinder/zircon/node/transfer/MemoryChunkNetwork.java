@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.transfer;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -15,6 +16,7 @@ import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SignedChunk;
 
 /** A network in a map, which answers at once unless a test injects a fault. */
 public final class MemoryChunkNetwork implements ChunkNetwork {
@@ -77,7 +79,12 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
     }
 
     public CompletableFuture<FetchResult> answerFetch(ChunkKey key) {
-        Chunk chunk = chunks.get(key);
+        Chunk chunk = SignedChunk.isSeriesOrHintKey(key)
+                ? chunks.values().stream()
+                        .filter(stored -> stored.matchesKey(key))
+                        .max(Comparator.comparing(Chunk::getKey))
+                        .orElse(null)
+                : chunks.get(key);
         FetchResult result = chunk == null ? FetchResult.NOT_FOUND : new FetchResult.Found(chunk);
         return CompletableFuture.completedFuture(available ? result : FetchResult.RETRY_LATER);
     }

@@ -17,7 +17,7 @@ public sealed interface Event {
     /** The host's load average, which explains latency that the nodes did not cause. */
     record LoadSample(long timeMicros, double loadAverage) implements Event {}
 
-    /** One HTTP exchange. {@code item} is the key of a chunk or the name of a file. */
+    /** One HTTP exchange. {@code item} is the key of a chunk, the name of a file or the id of a name. */
     record Request(Operation operation, int node, String item, long startMicros, long endMicros, Answer answer)
             implements Event {
         long getDurationMicros() {
@@ -28,6 +28,13 @@ public sealed interface Event {
             return answer.status() == operation.successStatus && answer.complete() && answer.isExpectedContent();
         }
     }
+
+    /** The edition in the answer to a successful request for a name. {@code acknowledged} marks a publication. */
+    record EditionAnswer(String item, boolean acknowledged, long number, String link, long startMicros, long endMicros)
+            implements Event {}
+
+    /** A client is about to publish {@code link} as an edition. */
+    record EditionOffer(String item, String link) implements Event {}
 
     /** An interval that encloses a fault of {@code nodes}. */
     record Outage(OutageKind kind, List<Integer> nodes, long startMicros, long endMicros) implements Event {}
@@ -66,7 +73,9 @@ public sealed interface Event {
         FETCH_CHUNK(200),
         PUBLISH_FILE(201),
         FETCH_FILE(200),
-        FETCH_RANGE(206);
+        FETCH_RANGE(206),
+        PUBLISH_EDITION(201),
+        RESOLVE_NAME(200);
 
         final int successStatus;
 
@@ -75,7 +84,11 @@ public sealed interface Event {
         }
 
         boolean isWrite() {
-            return this == INSERT_CHUNK || this == PUBLISH_FILE;
+            return this == INSERT_CHUNK || this == PUBLISH_FILE || this == PUBLISH_EDITION;
+        }
+
+        boolean isOnName() {
+            return this == PUBLISH_EDITION || this == RESOLVE_NAME;
         }
     }
 

@@ -46,6 +46,7 @@ public final class HistoryChecker {
                 findRequests(request -> request.answer().status() == 404 && timeline.isReadOfSavedItem(request));
             case ACK_AFTER_K -> findEarlyAcknowledgements();
             case DURABLE -> findLostItems();
+            case NEWEST_EDITION -> EditionChecker.findViolations(timeline);
             case DEFINED_ANSWER -> findRequests(request -> !hasDefinedAnswer(request));
             case ANSWER_WITHIN_5_S ->
                 findRequests(request -> request.operation() == Operation.FETCH_CHUNK

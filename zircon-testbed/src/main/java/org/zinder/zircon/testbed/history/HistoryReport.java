@@ -16,7 +16,7 @@ import org.zinder.zircon.testbed.history.Event.Request;
 /** Formats a history's statistics and the checker's verdict as text. */
 public final class HistoryReport {
     private static final int MAX_EXAMPLE_COUNT = 10;
-    private static final String ROW_FORMAT = "%-22s %6s %5s %11s %7s %7s %11s %9s %9s %9s%n";
+    private static final String ROW_FORMAT = "%-22s %6s %5s %11s %7s %7s %11s %9s %9s %9s %9s %9s%n";
 
     private HistoryReport() {}
 
@@ -32,7 +32,9 @@ public final class HistoryReport {
                 "at faulty",
                 "inserts",
                 "at faulty",
-                "files"));
+                "files",
+                "editions",
+                "resolves"));
         timeline.listWindows().forEach(window -> text.append(formatWindow(timeline, window)));
         text.append("\nRequests by operation and status (0: no answer): ")
                 .append(countValues(timeline.selectEvents(Request.class)
@@ -65,6 +67,8 @@ public final class HistoryReport {
         Predicate<Request> atFaultyNode = request -> timeline.hasOutage(request, OutageKind.values());
         Predicate<Request> isInsert = request -> request.operation() == Operation.INSERT_CHUNK;
         Predicate<Request> isChunkFetch = request -> request.operation() == Operation.FETCH_CHUNK;
+        Predicate<Request> isOnName = request -> request.operation().isOnName();
+        Predicate<Request> isWrite = request -> request.operation().isWrite();
         List<Request> fetches =
                 window.requests().stream().filter(timeline::isMainSideFetch).toList();
         double loadAverage = timeline.selectEvents(Event.LoadSample.class)
@@ -85,7 +89,10 @@ public final class HistoryReport {
                 formatSuccesses(window, isInsert.and(atFaultyNode.negate())),
                 formatSuccesses(window, isInsert.and(atFaultyNode)),
                 formatSuccesses(
-                        window, isInsert.or(isChunkFetch).or(atFaultyNode).negate()));
+                        window,
+                        isInsert.or(isChunkFetch).or(isOnName).or(atFaultyNode).negate()),
+                formatSuccesses(window, isOnName.and(isWrite).and(atFaultyNode.negate())),
+                formatSuccesses(window, isOnName.and(isWrite.or(atFaultyNode).negate())));
     }
 
     private static String formatSuccesses(Timeline.Window window, Predicate<Request> selection) {

@@ -6,6 +6,7 @@ public enum Promise {
     NO_FALSE_NOT_FOUND,
     ACK_AFTER_K,
     DURABLE,
+    NEWEST_EDITION,
     DEFINED_ANSWER,
     ANSWER_WITHIN_5_S,
     AVAILABLE,

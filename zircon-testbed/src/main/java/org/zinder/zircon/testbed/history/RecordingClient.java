@@ -3,6 +3,7 @@ package org.zinder.zircon.testbed.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -10,6 +11,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -50,17 +52,17 @@ final class RecordingClient implements AutoCloseable {
                         : createRequest(node, "/v1/chunks").PUT(body),
                 REQUEST_TIMEOUT);
         if (exchange.status != operation.successStatus || !exchange.isComplete()) {
-            record(operation, node, item, exchange, "", "");
+            record(operation, node, item.name(), exchange, "", "");
             return Optional.empty();
         }
         if (!item.isFile()) {
-            return record(operation, node, item, exchange, item.id(), exchange.readField("key"))
+            return record(operation, node, item.name(), exchange, item.id(), exchange.readField("key"))
                     ? Optional.of(item)
                     : Optional.empty();
         }
         String link = exchange.readField("link");
         String id = link.replace(LINK_SCHEME, "");
-        return record(operation, node, item, exchange, LINK_SCHEME + id, link)
+        return record(operation, node, item.name(), exchange, LINK_SCHEME + id, link)
                 ? Optional.of(item.withId(id))
                 : Optional.empty();
     }
@@ -79,10 +81,52 @@ final class RecordingClient implements AutoCloseable {
         download(Operation.FETCH_RANGE, node, file, request, expected);
     }
 
+    /** Needs no network, and is not recorded. */
+    Name createName(ClusterNode node) throws IOException, InterruptedException {
+        Exchange exchange = send(createRequest(node, "/v1/names").POST(BodyPublishers.noBody()), REQUEST_TIMEOUT);
+        if (exchange.status != 201 || !exchange.isComplete()) {
+            throw new IOException("node " + node.index() + " created no name: status " + exchange.status);
+        }
+        return new Name(exchange.readField("link").replace(LINK_SCHEME, ""), exchange.readField("key"));
+    }
+
+    /** Returns whether {@code node} acknowledged {@code file} as the next edition. */
+    boolean publishEdition(ClusterNode node, Name name, Item file) throws InterruptedException {
+        String link = LINK_SCHEME + file.id();
+        history.append(new Event.EditionOffer(name.id(), link));
+        String body = History.JSON.writeValueAsString(Map.of("key", name.key(), "editionLink", link));
+        return requestEdition(
+                Operation.PUBLISH_EDITION,
+                node,
+                name,
+                createRequest(node, "/v1/editions").POST(BodyPublishers.ofString(body)));
+    }
+
+    /** Returns whether {@code node} sent an edition. */
+    boolean resolveName(ClusterNode node, Name name) throws InterruptedException {
+        return requestEdition(Operation.RESOLVE_NAME, node, name, createRequest(node, "/v1/names/" + name.id()));
+    }
+
     /** Returns the body of {@code path} if the status is 200. Not recorded. */
     Optional<String> readText(ClusterNode node, String path) throws InterruptedException {
         Exchange exchange = send(createRequest(node, path), METRICS_TIMEOUT);
         return exchange.status == 200 ? Optional.of(exchange.body.toString(UTF_8)) : Optional.empty();
+    }
+
+    private boolean requestEdition(Operation operation, ClusterNode node, Name name, HttpRequest.Builder request)
+            throws InterruptedException {
+        Exchange exchange = send(request, REQUEST_TIMEOUT);
+        if (!record(operation, node, name.id(), exchange, "", "")) {
+            return false;
+        }
+        history.append(new Event.EditionAnswer(
+                name.id(),
+                operation.isWrite(),
+                Long.parseLong(exchange.readField("edition")),
+                exchange.readField("editionLink"),
+                exchange.startMicros,
+                exchange.endMicros));
+        return true;
     }
 
     private boolean download(
@@ -90,22 +134,21 @@ final class RecordingClient implements AutoCloseable {
             throws InterruptedException {
         Exchange exchange = send(request, REQUEST_TIMEOUT);
         if (exchange.status != operation.successStatus) {
-            return record(operation, node, item, exchange, "", "");
+            return record(operation, node, item.name(), exchange, "", "");
         }
         byte[] received = exchange.body.toByteArray();
         // An aborted body may be short, but what arrived must be a prefix of the content.
         int length = exchange.isComplete() ? expected.length : Math.min(expected.length, received.length);
         String expectedDigest = Item.computeDigest(Arrays.copyOf(expected, length));
-        return record(operation, node, item, exchange, expectedDigest, Item.computeDigest(received));
+        return record(operation, node, item.name(), exchange, expectedDigest, Item.computeDigest(received));
     }
 
     private boolean record(
-            Operation operation, ClusterNode node, Item item, Exchange exchange, String expected, String received) {
+            Operation operation, ClusterNode node, String item, Exchange exchange, String expected, String received) {
         String detail = exchange.status >= 400 && exchange.isComplete() ? exchange.readField("detail") : exchange.error;
         Answer answer =
                 new Answer(exchange.status, exchange.isComplete(), exchange.retryAfter, expected, received, detail);
-        Request request =
-                new Request(operation, node.index(), item.name(), exchange.startMicros, exchange.endMicros, answer);
+        Request request = new Request(operation, node.index(), item, exchange.startMicros, exchange.endMicros, answer);
         history.append(request);
         return request.isSuccessful();
     }

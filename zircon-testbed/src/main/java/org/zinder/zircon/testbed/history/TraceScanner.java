@@ -33,6 +33,10 @@ final class TraceScanner {
         }
     }
 
+    void addName(Name name) {
+        addPrefix(name.id());
+    }
+
     Event.TraceScan scanNodes(List<ClusterNode> nodes, RecordingClient client)
             throws IOException, InterruptedException {
         List<String> findings = new ArrayList<>();

@@ -32,6 +32,7 @@ final class Workload {
     private final RunSettings settings;
     private final Random random;
     private final TraceScanner traceScanner = new TraceScanner();
+    private final NameWorkload names;
     private final List<Item> savedChunks = new CopyOnWriteArrayList<>();
     private final List<Item> savedFiles = new CopyOnWriteArrayList<>();
     private final List<Item> unacknowledgedChunks = new CopyOnWriteArrayList<>();
@@ -48,9 +49,11 @@ final class Workload {
         this.settings = settings;
         random = new Random(settings.seed());
         nodes = new AtomicReference<>(cluster.readState().nodes());
+        names = new NameWorkload(client, traceScanner, this::selectNode, this::addSavedFile, random);
     }
 
-    void start() {
+    void start() throws IOException, InterruptedException {
+        names.createNames();
         double fetchRate = settings.fetchesPerSecond();
         schedule(2, () -> nodes.set(cluster.readState().nodes()));
         schedule(0.2, this::sampleLoad);
@@ -61,6 +64,8 @@ final class Workload {
         schedule(fetchRate / 10, () -> fetchAny(List.of(createChunk())));
         schedule(fetchRate / 100, () -> fetchAny(savedFiles));
         schedule(fetchRate / 50, this::fetchRange);
+        schedule(settings.insertsPerSecond() / 10, names::publishAndResolveEdition);
+        schedule(fetchRate / 10, () -> names.resolveName(names.drawName()));
     }
 
     /** Starts no more requests, and waits for those in progress. */
@@ -95,10 +100,13 @@ final class Workload {
                 int weight = item.isFile() ? READ_BACK_CONCURRENCY / 8 : 1;
                 permits.acquire(weight);
                 readers.execute(() -> {
-                    runAction(() -> fetchWithRetries(item));
+                    runAction(() -> readWithRetries(() -> fetchAny(List.of(item))));
                     permits.release(weight);
                 });
             }
+        }
+        for (Name name : names.getPublishedNames()) {
+            readWithRetries(() -> names.resolveName(name));
         }
         sampleLoad();
         Map<String, Integer> copyCounts =
@@ -108,8 +116,13 @@ final class Workload {
         }
     }
 
-    private void fetchWithRetries(Item item) throws InterruptedException {
-        for (int attempt = 1; !fetchAny(List.of(item)) && attempt < READ_BACK_ATTEMPTS; attempt++) {
+    private interface Read {
+        /** Returns whether the read succeeded. */
+        boolean run() throws InterruptedException;
+    }
+
+    private static void readWithRetries(Read read) throws InterruptedException {
+        for (int attempt = 1; !read.run() && attempt < READ_BACK_ATTEMPTS; attempt++) {
             Thread.sleep(READ_BACK_RETRY_DELAY);
         }
     }
@@ -146,11 +159,13 @@ final class Workload {
         traceScanner.addItem(file);
         Optional<ClusterNode> node = selectNode();
         if (node.isPresent()) {
-            client.insert(node.get(), file).ifPresent(saved -> {
-                traceScanner.addItem(saved);
-                savedFiles.add(saved);
-            });
+            client.insert(node.get(), file).ifPresent(this::addSavedFile);
         }
+    }
+
+    private void addSavedFile(Item file) {
+        traceScanner.addItem(file);
+        savedFiles.add(file);
     }
 
     private boolean fetchAny(List<Item> items) throws InterruptedException {

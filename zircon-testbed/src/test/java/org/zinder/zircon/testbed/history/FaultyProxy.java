@@ -25,6 +25,8 @@ final class FaultyProxy implements AutoCloseable {
     enum Defect {
         /** Acknowledges a chunk at once and inserts it before its first fetch, so that no reader notices. */
         EARLY_ACKNOWLEDGEMENT,
+        /** Acknowledges an edition number that the name has not reached. */
+        LOST_EDITION,
         /** Answers 404 to the first fetch after an acknowledgement. */
         FALSE_NOT_FOUND
     }
@@ -80,13 +82,18 @@ final class FaultyProxy implements AutoCloseable {
         } else {
             completeDeferredInsert(key);
             HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-            if (isInsert && response.statusCode() == 201) {
+            if (isInsert && response.statusCode() == 201 && defect == Defect.FALSE_NOT_FOUND) {
                 unreadKeys.add(key);
             }
             response.headers()
                     .firstValue("Retry-After")
                     .ifPresent(value -> exchange.getResponseHeaders().set("Retry-After", value));
-            sendResponse(exchange, response.statusCode(), response.body());
+            byte[] responseBody = defect == Defect.LOST_EDITION && path.equals("/v1/editions")
+                    ? new String(response.body(), UTF_8)
+                            .replace("\"edition\":", "\"edition\":100")
+                            .getBytes(UTF_8)
+                    : response.body();
+            sendResponse(exchange, response.statusCode(), responseBody);
         }
     }
 

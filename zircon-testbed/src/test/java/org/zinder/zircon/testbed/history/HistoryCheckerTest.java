@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.testbed.history.Event.Answer;
 import org.zinder.zircon.testbed.history.Event.Operation;
 import org.zinder.zircon.testbed.history.Event.Request;
@@ -98,6 +100,40 @@ class HistoryCheckerTest {
 
         events.add(createFetch(HEALTHY_NODE, 11_000, 100, FOUND));
         assertThat(checkWith(refusal)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # Edition 2, with link b, is published from 100 to 200.
+            # acknowledged, number, link, start, is a violation
+            false, 2, b, 300, false
+            false, 3, c, 300, false
+            false, 1, a, 150, false
+            false, 2, c, 150, false
+            true,  3, c, 300, false
+            false, 1, a, 300, true
+            false, 2, c, 300, true
+            false, 3, x, 300, true
+            true,  2, c, 150, true
+            true,  1, a, 300, true
+            """)
+    void requiresAnAcknowledgedEditionOrANewerOne(
+            boolean acknowledged, long number, String link, long startMicros, boolean isViolation) {
+        List.of("a", "b", "c").forEach(offered -> events.add(new Event.EditionOffer("name", offered)));
+        events.add(new Event.EditionAnswer("name", true, 2, "b", 100, 200));
+
+        assertThat(checkWith(new Event.EditionAnswer("name", acknowledged, number, link, startMicros, 400)))
+                .isEqualTo(isViolation ? Set.of(Promise.NEWEST_EDITION) : Set.of());
+    }
+
+    @Test
+    void reportsFalseNotFoundAndLossOfAName() {
+        Answer acknowledgement = new Answer(201, true, false, "", "", "");
+        events.add(2, new Request(Operation.PUBLISH_EDITION, HEALTHY_NODE, "name", 100, 200, acknowledgement));
+        Answer notFound = new Answer(404, true, false, "", "", "");
+
+        assertThat(checkWith(new Request(Operation.RESOLVE_NAME, HEALTHY_NODE, "name", 300, 400, notFound)))
+                .containsExactlyInAnyOrder(Promise.NO_FALSE_NOT_FOUND, Promise.DURABLE);
     }
 
     @Test

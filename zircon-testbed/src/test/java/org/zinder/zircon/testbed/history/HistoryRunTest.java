@@ -68,6 +68,14 @@ class HistoryRunTest {
     }
 
     @Test
+    void detectsPlantedLossOfAnEdition() throws Exception {
+        try (FaultyProxy proxy = new FaultyProxy(
+                FaultyProxy.Defect.LOST_EDITION, cluster.readState().nodes())) {
+            assertThat(findUntimedViolations(5, List.of(), proxy::getApiUrl)).containsOnlyKeys(Promise.NEWEST_EDITION);
+        }
+    }
+
+    @Test
     void detectsAbbreviatedKeyPlantedInLog() throws Exception {
         Item chunk = Item.createChunk(4);
         Path logFile = Path.of(cluster.readState().getNode(0).logFile());

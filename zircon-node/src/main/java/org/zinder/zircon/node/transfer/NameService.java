@@ -1,0 +1,93 @@
+package org.zinder.zircon.node.transfer;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.MalformedContentException;
+import org.zinder.zircon.core.name.Edition;
+import org.zinder.zircon.core.name.NamePublisher;
+import org.zinder.zircon.core.name.NameRecord;
+import org.zinder.zircon.core.name.NameResolver;
+import org.zinder.zircon.core.name.NameResult;
+import org.zinder.zircon.core.name.NameResult.Failure;
+import org.zinder.zircon.node.transfer.TransferException.Reason;
+
+/** Resolves names and publishes their editions. Thread-safe; its methods block. */
+public final class NameService {
+    /** A fetch gives up after 5 s, which a node that has just started may need for its tunnels. */
+    private static final int MAX_RESOLVE_ATTEMPTS = 2;
+
+    private final ChunkNetwork network;
+    private final EditionCache cache = new EditionCache();
+    private final SecureRandom random = new SecureRandom();
+
+    NameService(ChunkNetwork network) {
+        this.network = network;
+    }
+
+    /** The permanent link of the newest edition if {@code link} is a name, and otherwise {@code link} itself. */
+    public FileLink resolveLink(FileLink link) throws IOException {
+        return link.isName() ? resolveName(link).link() : link;
+    }
+
+    /** Returns an edition at least as new as every one that was acknowledged before this call. */
+    public Edition resolveName(FileLink name) throws IOException {
+        NameResult result = Failure.RETRY_LATER;
+        for (int attempt = 0; attempt < MAX_RESOLVE_ATTEMPTS && result == Failure.RETRY_LATER; attempt++) {
+            result = runInSession((session, callback) ->
+                    NameResolver.resolveName(session, Urgency.INTERACTIVE, name, cache.findRecord(name), callback));
+        }
+        return requireEdition(name, result, "too few nodes confirmed which edition of the name is the newest");
+    }
+
+    /** Returns once the edition is saved. An unmet precondition has the reason {@link Reason#CONTENT_CHANGED}. */
+    public Edition publishEdition(NamePublisher.Request request) throws IOException {
+        if (!network.canInsert()) {
+            throw TransferException.createNotPublisher();
+        }
+        NameResult result =
+                runInSession((session, callback) -> NamePublisher.publishEdition(session, random, request, callback));
+        return requireEdition(request.key().getLink(), result, "the edition was not confirmed, but may become visible");
+    }
+
+    /** A session of its own would retire its tunnels, just before the edition's content needs them. */
+    private NameResult runInSession(BiConsumer<ChunkSession, Consumer<NameResult>> operation) throws IOException {
+        List<NameResult> results = new ArrayList<>(1);
+        CallerThreadSession session = new CallerThreadSession(network.getSharedSession());
+        try {
+            operation.accept(session, results::add);
+            while (results.isEmpty()) {
+                session.awaitCallbacks();
+            }
+        } finally {
+            session.close();
+        }
+        return results.getFirst();
+    }
+
+    private Edition requireEdition(FileLink name, NameResult result, String retryMessage) throws TransferException {
+        return switch (result) {
+            case NameResult.Success(NameRecord record) -> {
+                cache.addRecord(name, record);
+                yield record.edition();
+            }
+            case Failure.NOT_FOUND ->
+                throw new TransferException(
+                        Reason.NOT_FOUND, "the name has no edition yet, or belongs to another network");
+            case Failure.RETRY_LATER -> throw new TransferException(Reason.RETRY_LATER, retryMessage);
+            case Failure.NETWORK_FULL -> throw TransferException.createNetworkFull();
+            case Failure.CONFLICT ->
+                throw new TransferException(
+                        Reason.CONTENT_CHANGED,
+                        "another edition of the name was published meanwhile; publish again on top of it");
+            case Failure.MALFORMED ->
+                throw new MalformedContentException("the name's newest edition is invalid, or needs a later release");
+        };
+    }
+}

@@ -1,0 +1,75 @@
+package org.zinder.zircon.node.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.name.Edition;
+import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.node.transfer.TransferException.Reason;
+
+class NameClientTest extends ClientFixture {
+    private static final NameKey KEY = NameKey.generate(new Random(1));
+
+    private FileLink publishText(String text) throws IOException {
+        return client.publish(Metadata.ofFile("a.txt"), new ByteArrayInputStream(text.getBytes(UTF_8)));
+    }
+
+    @Test
+    void nameLeadsToTheNewestEditionAndEachEditionKeepsItsLink() throws IOException {
+        assertFailure(Reason.NOT_FOUND, () -> client.resolveName(KEY.getLink()));
+        Files.writeString(input.resolve("a.txt"), "first");
+        FileLink firstLink = uploadPath(input).link();
+        assertThat(client.publishEdition(KEY, firstLink)).isEqualTo(new Edition(1, firstLink));
+        Files.writeString(input.resolve("a.txt"), "second");
+        Edition second = client.publishEdition(KEY, uploadPath(input).link());
+
+        assertThat(client.resolveName(KEY.getLink())).isEqualTo(second);
+        try (RemoteContent newest = client.open(new LinkTarget(KEY.getLink(), "a.txt"));
+                RemoteContent first = client.open(new LinkTarget(firstLink, "a.txt"))) {
+            assertThat(newest.body()).hasContent("second");
+            assertThat(first.body()).hasContent("first");
+        }
+    }
+
+    @Test
+    void publicationOnTopOfAnOutdatedEditionIsRefused() throws IOException {
+        FileLink first = client.publishEdition(KEY, publishText("1"), null).link();
+        Edition second = client.publishEdition(KEY, publishText("2"), first);
+
+        assertFailure(Reason.CONTENT_CHANGED, () -> client.publishEdition(KEY, publishText("3"), first));
+        assertFailure(Reason.CONTENT_CHANGED, () -> client.publishEdition(KEY, publishText("3"), null));
+        assertThat(client.resolveName(KEY.getLink())).isEqualTo(second);
+    }
+
+    @Test
+    void rememberedEditionIsNoAnswerWithoutTheNetwork() throws IOException {
+        FileLink content = client.publishEdition(KEY, publishText("1")).link();
+        network.setAvailable(false);
+
+        assertFailure(Reason.RETRY_LATER, () -> client.resolveName(KEY.getLink()));
+        assertFailure(Reason.RETRY_LATER, () -> client.publishEdition(KEY, content));
+    }
+
+    @Test
+    void badArgumentsAreRefused() throws IOException {
+        FileLink content = publishText("1");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> client.publishEdition(KEY, KEY.getLink()))
+                .withMessageContaining("got that of a name");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> client.resolveName(content))
+                .withMessageContaining("expected the link of a name");
+        network.setPublisher(false);
+        assertFailure(Reason.NOT_PUBLISHER, () -> client.publishEdition(KEY, content));
+    }
+}

@@ -1,0 +1,67 @@
+package org.zinder.zircon.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.node.http.TestServer.API_TOKEN;
+import static org.zinder.zircon.node.http.TestServer.NO_BODY;
+import static org.zinder.zircon.node.http.TestServer.assertProblem;
+import static org.zinder.zircon.node.http.TestServer.getHeader;
+import static org.zinder.zircon.node.http.TestServer.parseJson;
+
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.name.Edition;
+import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.core.name.NameRecord;
+import org.zinder.zircon.core.name.Series.Kind;
+import tools.jackson.databind.JsonNode;
+
+class NameEndpointsTest {
+    private static void publishEdition(TestServer server, JsonNode name, String text) throws Exception {
+        String id = server.publishFile("a.txt", text.getBytes(UTF_8));
+        Map<String, String> body = Map.of("key", name.get("key").asString(), "editionLink", id);
+        assertThat(server.postJson(API_TOKEN, "/v1/editions", body).statusCode())
+                .isEqualTo(201);
+    }
+
+    @Test
+    void ticketsAndEntityTagsNeverMixTwoEditions() throws Exception {
+        try (TestServer server = new TestServer()) {
+            JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
+            String id = FileLink.parse(name.get("link").asString()).getId();
+            publishEdition(server, name, "first");
+            String firstTag = getHeader(server.get("/v1/files/" + id), "etag");
+            String ticketUrl = parseJson(server.postJson(API_TOKEN, "/v1/tickets", Map.of("link", id)))
+                    .get("url")
+                    .asString();
+
+            publishEdition(server, name, "second");
+
+            assertThat(server.get(ticketUrl).body()).asString(UTF_8).isEqualTo("first");
+            assertThat(server.get("/v1/files/" + id, "Range", "bytes=2-", "If-Range", firstTag)
+                            .body())
+                    .asString(UTF_8)
+                    .isEqualTo("second");
+        }
+    }
+
+    @Test
+    void malformedRequestsGet400() throws Exception {
+        NameKey key = NameKey.generate(new Random(1));
+        try (TestServer server = new TestServer()) {
+            String id = server.publishFile("a.txt", NO_BODY);
+            assertProblem(server.postJson(API_TOKEN, "/v1/editions", Map.of("editionLink", id)), 400);
+            assertProblem(server.postJson(API_TOKEN, "/v1/editions", Map.of("key", "x", "editionLink", id)), 400);
+            assertProblem(server.get("/v1/names/x"), 400);
+
+            // The chunk endpoints promise that a key is the hash of the body.
+            Chunk record = key.signRecord(Kind.EDITIONS, new NameRecord(new Edition(1, FileLink.parse(id)), 0));
+            assertProblem(server.send("PUT", "/v1/chunks", record.getBytes()), 400);
+            server.network.addChunk(record);
+            assertProblem(server.get("/v1/chunks/" + record.getKey().toHex()), 400);
+        }
+    }
+}
