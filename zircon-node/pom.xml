@@ -69,11 +69,22 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
-    <!-- Static files for the web page. PageEndpoints names the same version. -->
+    <!-- Static files for the web page. PageEndpoints names the same versions. -->
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>jszip</artifactId>
+      <version>3.10.1</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>org.webjars.npm</groupId>
       <artifactId>pdfjs-dist</artifactId>
-      <version>5.4.624</version>
+      <version>6.0.227</version>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>

@@ -43,6 +43,13 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- Encrypts a PDF fixture. -->
+    <dependency>
+      <groupId>org.apache.pdfbox</groupId>
+      <artifactId>pdfbox</artifactId>
+      <version>3.0.8</version>
+      <scope>test</scope>
+    </dependency>
     <!-- The logs of the node processes that tests start. -->
     <dependency>
       <groupId>org.slf4j</groupId>

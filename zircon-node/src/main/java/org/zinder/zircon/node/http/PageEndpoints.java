@@ -9,14 +9,14 @@ import java.util.regex.Pattern;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
 
-/** Serves the web page and PDF.js from the class path. They are the same on every node, and need no token. */
+/** Serves the web page and its libraries from the class path. They are the same on every node, and need no token. */
 final class PageEndpoints {
-    private static final String PDFJS_PREFIX = "pdfjs/";
-    /** Must match the version in pom.xml. */
-    private static final String PDFJS_DIRECTORY = "/META-INF/resources/webjars/pdfjs-dist/5.4.624/";
+    /** The versions must match those in pom.xml. */
+    private static final Map<String, String> WEBJARS_BY_DIRECTORY =
+            Map.of("pdfjs", "pdfjs-dist/6.0.227", "jszip", "jszip/3.10.1");
 
     /** No segment starts with a dot or a slash, so a name cannot leave its directory. */
-    private static final Pattern ASSET_NAME = Pattern.compile("(?:\\w+/){0,3}\\w[\\w.-]*\\.(\\w+)");
+    private static final Pattern ASSET_NAME = Pattern.compile("(?:\\w+/){0,4}\\w[\\w.-]*\\.(\\w+)");
 
     private static final Map<String, String> CONTENT_TYPES = Map.of(
             "html", "text/html; charset=utf-8",
@@ -31,8 +31,9 @@ final class PageEndpoints {
     /** {@code GET /assets/{name}}. */
     static void sendAsset(Exchange exchange, String name) throws IOException {
         Matcher matcher = ASSET_NAME.matcher(name);
-        String resource = name.startsWith(PDFJS_PREFIX)
-                ? PDFJS_DIRECTORY + name.substring(PDFJS_PREFIX.length())
+        String[] segments = name.split("/", 2);
+        String resource = segments.length == 2 && WEBJARS_BY_DIRECTORY.get(segments[0]) instanceof String webjar
+                ? "/META-INF/resources/webjars/" + webjar + "/" + segments[1]
                 : "page/" + name;
         try (InputStream input = matcher.matches() ? PageEndpoints.class.getResourceAsStream(resource) : null) {
             if (input == null) {
@@ -44,7 +45,11 @@ final class PageEndpoints {
                 BrowserPolicy.setPageHeaders(exchange);
             }
             String contentType = CONTENT_TYPES.getOrDefault(matcher.group(1), "application/octet-stream");
-            exchange.sendBytes(HttpResponseStatus.OK, contentType, input.readAllBytes());
+            byte[] content = input.readAllBytes();
+            exchange.sendBytes(
+                    HttpResponseStatus.OK,
+                    contentType,
+                    name.equals(PdfWorkerPatch.ASSET_NAME) ? PdfWorkerPatch.applyPatch(content) : content);
         }
     }
 }

@@ -1,11 +1,13 @@
 package org.zinder.zircon.testbed.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinder.zircon.testbed.web.Programs.runProgram;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,25 +24,8 @@ class MediaBrowserTest extends BrowserTestBase {
     /** Two minutes that are red and then blue. The noise keeps the file at several megabytes. */
     @BeforeAll
     static void encodeVideo() throws Exception {
-        videoFile = directory.resolve("film.webm");
         String source = "color=red:s=160x90:r=5:d=120,drawbox=t=fill:c=blue:enable='gte(t,60)',noise=alls=40:allf=t";
-        runProgram(
-                "ffmpeg",
-                "-v",
-                "error",
-                "-f",
-                "lavfi",
-                "-i",
-                source,
-                "-c:v",
-                "libvpx",
-                "-deadline",
-                "realtime",
-                "-b:v",
-                "400k",
-                "-g",
-                "10",
-                videoFile.toString());
+        videoFile = runFfmpeg("-f lavfi -i " + source + " -c:v libvpx -deadline realtime -b:v 400k -g 10", "film.webm");
     }
 
     @Test
@@ -62,6 +47,45 @@ class MediaBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void trackThatTheBrowserCannotDecodeIsReported() throws Exception {
+        openFile("sound.mp4", encodeClip("libvpx-vp9", "ac3"));
+        browser.waitForText(".viewer .warning", "plays without sound");
+        openFile("picture.mp4", encodeClip("mpeg2video", "libopus"));
+        // Either browser may refuse the file instead of playing its sound. Both notices name the cause.
+        browser.waitForText("#content .card", "cannot decode");
+        openFile("complete.mp4", encodeClip("libvpx-vp9", "libopus"));
+        browser.waitForScript(VIDEO + ".currentTime > 1");
+        assertThat(browser.waitForElement("#content").getText()).doesNotContain("cannot decode");
+    }
+
+    @Test
+    void progressCountsBytesThatAreReadTwiceOnce() throws Exception {
+        openFile("data.bin", new byte[2000]);
+        browser.waitForElement("a[download]");
+        for (String range : new String[] {"0-999", "0-999", "500-1199"}) {
+            browser.evaluateScript(
+                    "fetch(document.querySelector('a[download]').href, {headers: {Range: 'bytes=%s'}}).then(response => response.text())"
+                            .formatted(range));
+        }
+        browser.waitForText("#progress", "Fetched and verified 1.2 kB of 2.0 kB");
+    }
+
+    @Test
+    void imageFitsTheWindowAndCanBeEnlarged() throws Exception {
+        openFile("map.svg", "<svg xmlns='http://www.w3.org/2000/svg' width='4000' height='3000'/>".getBytes(UTF_8));
+        String width = "document.querySelector('.viewer img').width";
+        browser.waitForScript("document.querySelector('.viewer img').naturalWidth === 4000");
+        double fittedWidth = browser.evaluateNumber(width);
+        assertThat(fittedWidth).isLessThan(Browser.DESKTOP_SIZE.width);
+        browser.waitForElement(".viewer img").click();
+        assertThat(browser.evaluateNumber(width)).isEqualTo(4000);
+        browser.clickButton("Zoom in");
+        assertThat(browser.evaluateNumber(width)).isEqualTo(6000);
+        browser.clickButton("Fit");
+        assertThat(browser.evaluateNumber(width)).isEqualTo(fittedWidth);
+    }
+
+    @Test
     void ffprobeSeeksAndCurlResumesThroughATicket() throws Exception {
         String url = reader.createTicketUrl(publishVideo());
         assertThat(runProgram(
@@ -77,6 +101,22 @@ class MediaBrowserTest extends BrowserTestBase {
         Path partial = Files.write(directory.resolve("partial"), Arrays.copyOf(Files.readAllBytes(videoFile), 123_456));
         runProgram("curl", "--silent", "--fail", "--noproxy", "*", "-C", "-", "-o", partial.toString(), url);
         assertThat(Files.mismatch(partial, videoFile)).isEqualTo(-1);
+    }
+
+    private static byte[] encodeClip(String videoCodec, String audioCodec) throws Exception {
+        return Files.readAllBytes(runFfmpeg(
+                "-f lavfi -i color=s=64x64:r=5:d=5 -f lavfi -i sine=d=5 -c:v %s -c:a %s"
+                        .formatted(videoCodec, audioCodec),
+                "clip.mp4"));
+    }
+
+    private static Path runFfmpeg(String options, String outputName) throws Exception {
+        Path output = directory.resolve(outputName);
+        runProgram(
+                "ffmpeg",
+                Stream.concat(Stream.of(("-v error -y " + options).split(" ", -1)), Stream.of(output.toString()))
+                        .toArray(String[]::new));
+        return output;
     }
 
     private String publishVideo() throws Exception {

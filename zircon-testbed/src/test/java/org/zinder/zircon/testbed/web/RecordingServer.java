@@ -12,8 +12,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** A loopback TCP proxy that records and can stall requests. It counts even a connection that carries none. */
+/** A loopback TCP proxy that records, stalls or refuses requests. It counts even a connection without one. */
 final class RecordingServer implements AutoCloseable {
+    private static final String REFUSAL =
+            "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 0\r\nContent-Length: 18\r\n\r\n{\"detail\":\"retry\"}";
+
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final ByteArrayOutputStream received = new ByteArrayOutputStream();
@@ -21,6 +24,7 @@ final class RecordingServer implements AutoCloseable {
     private final Set<Socket> stalledClients = ConcurrentHashMap.newKeySet();
     private final int targetPort;
     private @Nullable String stalledText;
+    private @Nullable String refusedText;
 
     RecordingServer(int targetPort) throws IOException {
         this.targetPort = targetPort;
@@ -44,6 +48,11 @@ final class RecordingServer implements AutoCloseable {
         stalledText = text;
     }
 
+    /** From now on, a request that contains {@code text} gets 503. Null ends that. */
+    synchronized void refuseRequests(@Nullable String text) {
+        refusedText = text;
+    }
+
     int getStalledRequestCount() {
         return stalledClients.size();
     }
@@ -57,7 +66,12 @@ final class RecordingServer implements AutoCloseable {
         stalledClients.clear();
     }
 
-    private synchronized boolean checkStalled(Socket client, String request) {
+    /** Returns false if {@code request} is to be forwarded. */
+    private synchronized boolean interceptRequest(Socket client, String request) throws IOException {
+        if (refusedText != null && request.contains(refusedText)) {
+            client.getOutputStream().write(REFUSAL.getBytes(ISO_8859_1));
+            return true;
+        }
         if (stalledText != null && request.contains(stalledText)) {
             stalledClients.add(client);
         }
@@ -87,7 +101,7 @@ final class RecordingServer implements AutoCloseable {
             for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
                 if (recorded) {
                     received.write(buffer, 0, count);
-                    if (checkStalled(source, new String(buffer, 0, count, ISO_8859_1))) {
+                    if (interceptRequest(source, new String(buffer, 0, count, ISO_8859_1))) {
                         continue;
                     }
                 }

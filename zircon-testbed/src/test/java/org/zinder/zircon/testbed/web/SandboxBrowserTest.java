@@ -52,16 +52,28 @@ class SandboxBrowserTest extends BrowserTestBase {
         var driver = browser.getDriver();
         driver.switchTo().frame(browser.waitForElement("iframe"));
         for (String selector : new String[] {"#link", "#script-link", "#submit"}) {
-            var element = browser.waitForElement(selector);
-            new Actions(driver)
-                    .click(element)
-                    .keyDown(Keys.CONTROL)
-                    .click(element)
-                    .keyUp(Keys.CONTROL)
-                    .perform();
+            clickWithAndWithoutControl(selector);
         }
         assertThat(driver.findElement(By.tagName("body")).getText()).contains("Visible text");
         driver.switchTo().defaultContent();
+        assertNothingLeaks();
+    }
+
+    @Test
+    void hostileEpubIsShownAndSearchedAndContactsNothing() throws Exception {
+        String wellFormed = """
+                <link rel="preconnect" href="http://%1$s"/><script src="http://%2$s/script"/><img src="http://%2$s/image"/>
+                <math xmlns="http://www.w3.org/1998/Math/MathML"><mi id="link" href="http://%2$s/math">Visible text</mi></math>
+                """.formatted(site.preconnect.getAuthority(), site.other.getAuthority());
+        openFile(
+                "book.epub",
+                EpubFixture.createBook(3, EpubFixture.createChapter(wellFormed), site.readFixture("hostile.html")));
+        browser.clickInFrame("#link");
+        browser.waitForElement(".search input").sendKeys("Visible text", Keys.ENTER);
+        browser.waitForText(".search", "1 of 2");
+        browser.clickButton("Next match");
+        browser.waitForText(".search", "2 of 2");
+        browser.clickInFrame("#link");
         assertNothingLeaks();
     }
 
@@ -76,8 +88,8 @@ class SandboxBrowserTest extends BrowserTestBase {
     @Test
     void hostilePdfIsShownAndContactsNothing() throws Exception {
         browser.openLink(publisher.publishFile("paper.pdf", site.readFixture("hostile.pdf")));
-        browser.waitForText(".pdf-page", "Visible text");
-        browser.waitForElement(".pdf-page").click();
+        browser.waitForText(".textLayer", "Visible text");
+        clickWithAndWithoutControl(".linkAnnotation a");
         assertNothingLeaks();
     }
 
@@ -97,6 +109,16 @@ class SandboxBrowserTest extends BrowserTestBase {
                 "the download ends",
                 () -> Files.exists(browser.getDownloadDirectory().resolve("Отчёт.html")));
         assertNothingLeaks();
+    }
+
+    private void clickWithAndWithoutControl(String selector) {
+        var element = browser.waitForElement(selector);
+        new Actions(browser.getDriver())
+                .click(element)
+                .keyDown(Keys.CONTROL)
+                .click(element)
+                .keyUp(Keys.CONTROL)
+                .perform();
     }
 
     private void assertNothingLeaks() throws InterruptedException {

@@ -41,7 +41,9 @@ class SessionBrowserTest extends BrowserTestBase {
     void undoAndHistoryDoNotRestoreALinkAfterSignOut() throws IOException {
         browser.waitForElement("#link").sendKeys("zircon://secret", Keys.ENTER);
         browser.waitForElement("#content .error");
-        browser.waitForElement("#link").sendKeys(Keys.chord(Keys.CONTROL, "a"), "x");
+        browser.waitForElement("#link").click();
+        browser.pressControlKey("a");
+        browser.pressKeys("x");
         browser.clickButton("Sign out");
         browser.waitForElement("#sign-in");
         signIn();

@@ -4,14 +4,15 @@ const [seed, documentCount, reportResult] = arguments;
 const TICKET_URL = "/t/ticket";
 const TAGS = `a img link style p table td form input button script iframe frame frameset object embed base meta svg math
 mtext foreignObject annotation-xml image video source template noscript select textarea title xmp plaintext body html
-head x-y details area`.split(/\s+/);
+head x-y details area mi m:mfrac mfenced mglyph maction semantics`.split(/\s+/);
 const ATTRIBUTES = `href href src src rel name id style srcset background action formaction ping target onerror onload
 onclick is xlink:href http-equiv content data srcdoc type`.split(/\s+/);
 const FRAGMENTS = String.raw`stylesheet a.png / // \ .. ../ %2e%2e/ %2f %5c % # ? @ : root collection: collection://root
 http://other.invalid javascript: data:image/ data:text/html, &#9; &#10; &#0; &amp; é body documentElement createElement
-querySelector attributes childNodes localName getAttribute append <!-- --> <![CDATA[ </style> " ' < >`.split(/\s+/);
-const ACTIVE_CONTENT = `script, iframe, frame, object, embed, base, meta, form, input, button, svg, math, video, source,
-area, x-y, a[href], [srcset], [background], [ping], [is], [onerror], [onload], [onclick], link:not([rel=stylesheet])`;
+createElementNS children querySelector attributes childNodes localName getAttribute append <!-- --> <![CDATA[ </style> " ' < >`.split(/\s+/);
+const ACTIVE_CONTENT = `script, iframe, frame, object, embed, base, meta, form, input, button, svg, video, source,
+area, x-y, annotation-xml, [*|href]:not(link), [srcset], [background], [ping], [is], [onerror], [onload], [onclick],
+link:not([rel=stylesheet])`;
 
 let state = seed;
 
@@ -40,14 +41,14 @@ function checkCopy(root) {
   return loaders.length;
 }
 
-import("/html-viewer.js").then(({ DocumentCopier }) => {
+import("/document-copier.js").then(({ DocumentCopier }) => {
   let urlCount = 0;
   for (let index = 0; index < documentCount; index++) {
     const html = drawDocument();
     const target = document.implementation.createHTMLDocument();
     const root = target.documentElement;
     try {
-      const copier = new DocumentCopier(target, { path: "a/index.html" }, { url: TICKET_URL }, () => {});
+      const copier = new DocumentCopier(target, { path: "a/index.html", collectionUrl: TICKET_URL });
       Array.from(copier.copyDocument(new DOMParser().parseFromString(html, "text/html")));
       urlCount += checkCopy(root);
     } catch (error) {

@@ -3,6 +3,7 @@
 import { discardSession, getSession } from "./session-store.js";
 
 const MAX_ATTEMPT_COUNT = 4;
+const BATCH_INTERVAL_MILLIS = 300;
 
 /** `status` is the HTTP status, or 0 if the node did not answer. The message can be shown to the user. */
 export class RequestError extends Error {
@@ -17,12 +18,30 @@ export function createTicket(link, path, signal) {
   return requestJson("/v1/tickets", { method: "POST", json: { link, path }, signal });
 }
 
-export function encodePath(path) {
-  return path.split("/").map(encodeURIComponent).join("/");
-}
-
 export async function requestJson(url, options) {
   return (await request(url, options)).json();
+}
+
+/** Passes the values of a response with one JSON value per line to `onBatch`, in batches while they arrive. */
+export async function readJsonLines(url, onBatch, signal) {
+  const reader = (await request(url, { signal })).body.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  let timer;
+  const flushLines = () => {
+    clearTimeout(timer);
+    timer = null;
+    const lines = text.split("\n");
+    text = lines.pop();
+    if (!signal.aborted) onBatch(lines.map((line) => JSON.parse(line)));
+  };
+  try {
+    for (let part = await reader.read(); !part.done; part = await reader.read()) {
+      text += part.value;
+      timer ??= setTimeout(flushLines, timer === undefined ? 0 : BATCH_INTERVAL_MILLIS);
+    }
+  } finally {
+    flushLines();
+  }
 }
 
 /** Retries 503 up to MAX_ATTEMPT_COUNT times, and throws a RequestError. Other options go to `fetch`. */

@@ -6,6 +6,10 @@ export function createElement(tag, properties = {}, ...children) {
   return element;
 }
 
+export function createButton(label, onclick, properties = {}) {
+  return createElement("button", { type: "button", onclick, ...properties }, label);
+}
+
 export function createNotice(severity, ...children) {
   return createElement("div", { className: `notice ${severity}`, role: "status" }, ...children);
 }

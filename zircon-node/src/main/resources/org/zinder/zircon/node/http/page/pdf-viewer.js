@@ -1,60 +1,89 @@
-// Draws PDF pages on a canvas with PDF.js. The browser's own viewer is not used, because it follows a document's links
-// and submits its forms whatever the Content Security Policy says. A canvas has no links, forms or scripts.
+// Opens a PDF with PDF.js. The browser's own viewer is not used, because it follows a document's links and submits its
+// forms whatever the Content Security Policy says.
 
 import { createElement } from "./dom.js";
+import { PdfPageView } from "./pdf-page-view.js";
+import { PdfSource } from "./pdf-source.js";
+import { showTextView } from "./pdf-text-view.js";
 
 const LIBRARY_URL = "/assets/pdfjs";
-const RANGE_BYTES = 512 * 1024;
-const MIN_PAGE_WIDTH_PX = 640;
-const MAX_CANVAS_PIXELS = 16_000_000;
+const RESOURCE_URLS = {
+  cMapUrl: `${LIBRARY_URL}/cmaps/`,
+  iccUrl: `${LIBRARY_URL}/iccs/`,
+  standardFontDataUrl: `${LIBRARY_URL}/standard_fonts/`,
+  wasmUrl: `${LIBRARY_URL}/wasm/`,
+};
+/** Below this width, 10-point text on an A4 page that fits the window is smaller than 10 pixels. */
+const MIN_PAGE_VIEW_WIDTH_PX = 600;
+/** A book's cover, and the back of it, often have no text. */
+const TEXT_SAMPLE_PAGE_COUNT = 3;
 
-export async function showPdf(viewer, file, { reportError, signal }) {
-  const library = await import(`${LIBRARY_URL}/legacy/build/pdf.min.mjs`);
-  signal.throwIfAborted();
-  library.GlobalWorkerOptions.workerSrc = `${LIBRARY_URL}/legacy/build/pdf.worker.min.mjs`;
-  const loading = library.getDocument({
-    url: file.url,
-    rangeChunkSize: RANGE_BYTES,
-    isEvalSupported: false,
-    cMapUrl: `${LIBRARY_URL}/cmaps/`,
-    iccUrl: `${LIBRARY_URL}/iccs/`,
-    standardFontDataUrl: `${LIBRARY_URL}/standard_fonts/`,
-    wasmUrl: `${LIBRARY_URL}/wasm/`,
-  });
-  signal.addEventListener("abort", () => loading.destroy());
-  const pdf = await loading.promise;
-
-  const pageInput = createElement("input", { type: "number", min: 1, max: pdf.numPages, ariaLabel: "Page" });
-  const pageContainer = createElement("div");
-  let currentNumber = 0;
-  const showPage = async (requestedNumber) => {
-    const number = Math.min(Math.max(Math.trunc(requestedNumber) || 1, 1), pdf.numPages);
-    pageInput.value = currentNumber = number;
-    const widthPixels = Math.max(viewer.clientWidth, MIN_PAGE_WIDTH_PX) * devicePixelRatio;
-    const page = await renderPage(library, await pdf.getPage(number), widthPixels);
-    if (number === currentNumber) pageContainer.replaceChildren(page);
+export async function showPdf(viewer, file, context) {
+  const source = new PdfSource(file, context);
+  const { library, components } = await loadLibrary();
+  let password;
+  const openDocument = (parameters) => {
+    context.signal.throwIfAborted();
+    const task = library.getDocument({ ...parameters, ...RESOURCE_URLS, password });
+    task.onPassword = async (submitPassword, reason) => submitPassword(
+      (password = await askPassword(viewer, reason === library.PasswordResponses.INCORRECT_PASSWORD)));
+    context.signal.addEventListener("abort", () => task.destroy());
+    return task.promise;
   };
-  const createStepButton = (label, step) =>
-    createElement("button", { onclick: () => showPage(currentNumber + step).catch(reportError) }, label);
-  pageInput.onchange = () => showPage(pageInput.valueAsNumber).catch(reportError);
-  viewer.append(
-    createElement("div", { className: "pager" },
-      createStepButton("Previous", -1), pageInput, `of ${pdf.numPages}`, createStepButton("Next", 1)),
-    pageContainer);
-  await showPage(1);
+  const switchToText = () => showTextView(pageView, file.name, context).catch(context.reportError);
+
+  const pdf = await openDocument(await source.createParameters(library));
+  const pageView = new PdfPageView(viewer, { library, components, switchToText }, context);
+  await pageView.showDocument(pdf);
+  if (innerWidth < MIN_PAGE_VIEW_WIDTH_PX) {
+    hasText(pdf).then((isText) => isText && switchToText(), context.reportError);
+  }
+
+  // The node's copy of PDF.js checks and repairs the page tree only of a file that it is given whole.
+  if (!await source.loadRemainder()) return;
+  await pdf.getPage(pdf.numPages).catch(async () => {
+    context.signal.throwIfAborted();
+    await pageView.showDocument(await openDocument({ data: await pdf.getData() }));
+  });
 }
 
-/** Returns the page's canvas under a layer of transparent text, which makes the text selectable. */
-async function renderPage(library, page, widthPixels) {
-  const { width, height } = page.getViewport({ scale: 1 });
-  const scale = Math.min(widthPixels / width, Math.sqrt(MAX_CANVAS_PIXELS / (width * height)));
-  const viewport = page.getViewport({ scale });
-  const canvas = createElement("canvas", { width: viewport.width, height: viewport.height });
-  const container = createElement("div", { className: "text-layer" });
-  const updateTextScale = () => container.style.setProperty("--total-scale-factor", canvas.clientWidth / width);
-  new ResizeObserver(updateTextScale).observe(canvas);
-  const textLayer = new library.TextLayer({ textContentSource: page.streamTextContent(), container, viewport });
-  await Promise.all([page.render({ canvas, viewport }).promise, textLayer.render()]);
-  page.cleanup();
-  return createElement("div", { className: "pdf-page" }, canvas, container);
+async function loadLibrary() {
+  const library = await import(`${LIBRARY_URL}/legacy/build/pdf.min.mjs`);
+  library.GlobalWorkerOptions.workerSrc = `${LIBRARY_URL}/legacy/build/pdf.worker.mjs`;
+  // The components find the library in a global variable, so they load after it.
+  const [components] = await Promise.all([
+    import(`${LIBRARY_URL}/legacy/web/pdf_viewer.mjs`), loadStyleSheet(`${LIBRARY_URL}/legacy/web/pdf_viewer.css`),
+  ]);
+  return { library, components };
+}
+
+async function loadStyleSheet(href) {
+  if (document.querySelector(`link[href="${href}"]`)?.sheet) return;
+  await new Promise((resolve) => {
+    document.head.prepend(createElement("link", { rel: "stylesheet", href, onload: resolve, onerror: resolve }));
+  });
+}
+
+async function hasText(pdf) {
+  for (let number = 1; number <= Math.min(TEXT_SAMPLE_PAGE_COUNT, pdf.numPages); number++) {
+    const { items } = await (await pdf.getPage(number)).getTextContent();
+    if (items.some((item) => item.str.trim() !== "")) return true;
+  }
+  return false;
+}
+
+function askPassword(viewer, isRetry) {
+  const input = createElement("input", { id: "password", type: "password", autocomplete: "off", required: true });
+  const label = isRetry ? "The password is wrong. Try again." : "This PDF is encrypted. Enter its password.";
+  const form = viewer.appendChild(createElement("form", { className: "centered" },
+    createElement("p", {}, createElement("label", { htmlFor: input.id }, label)),
+    createElement("div", { className: "group" }, input, createElement("button", { className: "primary" }, "Unlock"))));
+  input.focus();
+  return new Promise((resolve) => {
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      form.remove();
+      resolve(input.value);
+    };
+  });
 }

@@ -1,27 +1,49 @@
-// Shows UTF-8 text one range at a time, so that a large file opens as quickly as a small one.
+// Shows text one range at a time, so that a large file opens as quickly as a small one.
 
-import { request } from "./api.js";
-import { createElement } from "./dom.js";
+import { readRange } from "./content-reader.js";
+import { bindReadingKeys, createToolbar } from "./controls.js";
+import { createButton, createElement } from "./dom.js";
+import { findDeclaredEncoding } from "./markup-parser.js";
+import { EncodingMenu, selectEncoding } from "./text-encoding.js";
 
 const RANGE_BYTES = 256 * 1024;
 
-export async function showText(viewer, file, { reportError, signal }) {
-  const text = createElement("pre", { className: "text", dir: "auto" });
-  const moreButton = createElement("button", { hidden: true }, "Show more");
-  const decoder = new TextDecoder();
-  let offset = 0;
-  const appendRange = async () => {
-    moreButton.hidden = true;
-    try {
-      const headers = { Range: `bytes=${offset}-${offset + RANGE_BYTES - 1}` };
-      const bytes = await (await request(file.url, { headers, signal })).arrayBuffer();
-      offset += bytes.byteLength;
-      text.append(decoder.decode(bytes, { stream: offset < file.sizeBytes }));
-    } finally {
-      moreButton.hidden = offset >= file.sizeBytes;
-    }
+export async function showText(viewer, file, { state, cache, reportError, signal }) {
+  const ranges = (cache.ranges ??= []);
+  const isComplete = (rangeCount) => rangeCount * RANGE_BYTES >= file.sizeBytes;
+  const loadNextRange = async () => {
+    const offset = ranges.length * RANGE_BYTES;
+    ranges.push(await readRange(file, offset, Math.min(offset + RANGE_BYTES, file.sizeBytes), signal));
   };
-  moreButton.onclick = () => appendRange().catch(reportError);
-  viewer.append(text, moreButton);
-  if (file.sizeBytes > 0) await appendRange();
+  if (ranges.length === 0) await loadNextRange();
+  state.encoding ??= selectEncoding(ranges[0], findDeclaredEncoding(ranges[0]));
+
+  const text = createElement("pre", { className: "text", dir: "auto" });
+  const menu = new EncodingMenu(state.encoding, decodeAllRanges);
+  const moreButton = createButton("Show more", () => {
+    moreButton.disabled = true;
+    loadNextRange().then(() => appendRange(ranges.at(-1), ranges.length - 1), reportError)
+      .finally(() => (moreButton.disabled = false));
+  });
+  let decoder;
+
+  function appendRange(bytes, index) {
+    const decoded = decoder.decode(bytes, { stream: !isComplete(index + 1) });
+    menu.checkText(decoded);
+    text.append(decoded);
+    moreButton.hidden = isComplete(index + 1);
+  }
+
+  function decodeAllRanges(encoding) {
+    decoder = new TextDecoder((state.encoding = encoding));
+    text.replaceChildren();
+    ranges.forEach(appendRange);
+  }
+
+  const scroller = createElement("div", { className: "scroller" }, text, moreButton);
+  viewer.append(createToolbar(menu.element), menu.notice, scroller);
+  decodeAllRanges(state.encoding);
+  scroller.scrollTop = state.scrollTop ?? 0;
+  scroller.onscroll = () => (state.scrollTop = scroller.scrollTop);
+  bindReadingKeys(viewer, scroller, {}, signal);
 }

@@ -1,0 +1,66 @@
+// Reads the structure of an EPUB 2 or 3 book. Its chapters pass through the same sanitizer and frame as any HTML file.
+
+import { BookReader } from "./book-reader.js";
+import { readRange } from "./content-reader.js";
+import { formatBytes } from "./dom.js";
+import { EpubArchive } from "./epub-archive.js";
+import { parseMarkup, parseXml } from "./markup-parser.js";
+import { resolveReference } from "./references.js";
+
+const MAX_BOOK_BYTES = 256_000_000;
+const ENCRYPTION_PATH = "META-INF/encryption.xml";
+
+export async function showEpub(viewer, file, context) {
+  if (file.sizeBytes > MAX_BOOK_BYTES) {
+    throw new Error(`This page shows EPUB files of up to ${formatBytes(MAX_BOOK_BYTES)}.`);
+  }
+  const archive = await EpubArchive.open(await readRange(file, 0, file.sizeBytes, context.signal));
+  const reader = new BookReader(await readBook(archive), context);
+  viewer.append(reader.element);
+  await reader.start(file.name);
+}
+
+async function readBook(archive) {
+  const container = parseXml(await archive.readText("META-INF/container.xml"));
+  const packagePath = container.querySelector("rootfile")?.getAttribute("full-path") ?? "content.opf";
+  const packageDocument = parseXml(await archive.readText(packagePath));
+  const getItemPath = (selector) => {
+    const reference = packageDocument.querySelector(`manifest > item${selector}`)?.getAttribute("href");
+    return reference && resolveReference(reference, packagePath)?.path;
+  };
+  const paths = [...packageDocument.querySelectorAll("spine > itemref")]
+    .map((item) => getItemPath(`[id="${CSS.escape(item.getAttribute("idref"))}"]`)).filter(Boolean);
+  if (paths.length === 0) throw new Error(`This book is damaged: “${packagePath}” lists no chapter.`);
+  await checkUnencrypted(archive, paths);
+  const outlinePath = getItemPath("[properties~=nav]") ?? getItemPath("[media-type='application/x-dtbncx+xml']");
+  return {
+    sections: paths.map((path) => ({
+      path,
+      loadDocument: async () => parseMarkup(await archive.readText(path), true),
+      embedResources: (source) => archive.embedResources(source, path),
+    })),
+    outline: outlinePath && archive.hasFile(outlinePath) ? parseOutline(await archive.readText(outlinePath)) : [],
+    resolveOutlineEntry: ({ reference }) => (reference ? resolveReference(reference, outlinePath) : null),
+  };
+}
+
+/** Books without copy protection also list obfuscated fonts here. Those fall back to the browser's fonts. */
+async function checkUnencrypted(archive, paths) {
+  if (!archive.hasFile(ENCRYPTION_PATH)) return;
+  const references = parseXml(await archive.readText(ENCRYPTION_PATH)).querySelectorAll("CipherReference[URI]");
+  if ([...references].some((element) => paths.includes(resolveReference(element.getAttribute("URI"), "")?.path))) {
+    throw new Error("This book is encrypted for one vendor’s reading program (DRM), so this page cannot show it.");
+  }
+}
+
+/** Accepts an EPUB 3 navigation document or an EPUB 2 NCX. */
+function parseOutline(text) {
+  const listEntries = (parent) => [...parent?.querySelectorAll(":scope > navPoint, :scope > ol > li") ?? []]
+    .map((entry) => ({
+      title: entry.querySelector("navLabel, a, span")?.textContent.trim() ?? "",
+      reference: entry.querySelector("content")?.getAttribute("src") ?? entry.querySelector("a")?.getAttribute("href"),
+      items: listEntries(entry),
+    }));
+  const source = parseMarkup(text, true);
+  return listEntries(source.querySelector("navMap, nav[*|type~=toc]") ?? source.querySelector("nav"));
+}

@@ -1,0 +1,38 @@
+// Shows an image, at first scaled to fit. SVG in an img element runs no script, loads nothing and has no working links.
+
+import { bindReadingKeys, createGroup, createToolbar, createZoomButtons } from "./controls.js";
+import { createButton, createElement } from "./dom.js";
+
+const ZOOM_FACTOR = 1.5;
+const MIN_WIDTH_PX = 16;
+const MAX_WIDTH_PX = 32_000;
+
+export async function showImage(viewer, file, { reportError, signal }) {
+  const image = createElement("img", { src: file.url, alt: file.name, className: "fitted" });
+  const scroller = createElement("div", { className: "scroller picture" }, image);
+
+  /** Centers the point at the fractions `x` and `y` of the image. */
+  const setWidth = (widthPixels, x, y) => {
+    image.className = "";
+    image.style.width = `${Math.min(Math.max(widthPixels, MIN_WIDTH_PX), MAX_WIDTH_PX)}px`;
+    scroller.scrollTo(x * image.width - scroller.clientWidth / 2, y * image.height - scroller.clientHeight / 2);
+  };
+  const fitImage = () => {
+    image.className = "fitted";
+    image.style.width = "";
+  };
+  const changeZoom = (step) => setWidth(image.width * ZOOM_FACTOR ** step,
+    (scroller.scrollLeft + scroller.clientWidth / 2) / scroller.scrollWidth,
+    (scroller.scrollTop + scroller.clientHeight / 2) / scroller.scrollHeight);
+
+  image.onclick = ({ offsetX, offsetY }) => (image.className === "fitted"
+    ? setWidth(Math.max(image.naturalWidth, 2 * image.width), offsetX / image.width, offsetY / image.height)
+    : fitImage());
+  image.onerror = () => {
+    viewer.replaceChildren();
+    reportError(new Error("The image could not be fetched, or this browser cannot decode it."));
+  };
+  signal.addEventListener("abort", () => image.removeAttribute("src"));
+  viewer.append(createToolbar(createGroup(...createZoomButtons(changeZoom), createButton("Fit", fitImage))), scroller);
+  bindReadingKeys(viewer, scroller, { changeZoom }, signal);
+}

@@ -1,0 +1,22 @@
+// Parses HTML and XML into inert documents, which load and run nothing.
+
+const DECLARATION_BYTES = 4096;
+const ENCODING_DECLARATION = /(?:^<\?xml\s[^>]*encoding|<meta\s[^>]*charset)\s*=\s*["']?\s*([\w:.-]+)/i;
+/** HTML ignores the slash in `<title/>`, and would take the rest of the file as the element's text. */
+const SELF_CLOSED_RAW_TEXT_ELEMENT = /<(title|script|style|textarea|iframe)(\s[^<>]*)?\/>/gi;
+
+export function findDeclaredEncoding(bytes) {
+  const prefix = new TextDecoder("ascii").decode(bytes.subarray(0, DECLARATION_BYTES));
+  return ENCODING_DECLARATION.exec(prefix.replace(/<!--.*?-->/gs, ""))?.[1];
+}
+
+export function parseXml(text) {
+  return new DOMParser().parseFromString(text.trimStart(), "application/xhtml+xml");
+}
+
+/** XHTML that is not well-formed is parsed as HTML. */
+export function parseMarkup(text, isXhtml) {
+  const xml = isXhtml ? parseXml(text) : null;
+  if (xml !== null && Document.prototype.querySelector.call(xml, "parsererror") === null) return xml;
+  return new DOMParser().parseFromString(text.replace(SELF_CLOSED_RAW_TEXT_ELEMENT, "<$1$2></$1>"), "text/html");
+}

@@ -1,0 +1,106 @@
+package org.zinder.zircon.testbed.web;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.web.Browser.FRAME;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+class PdfBrowserTest extends BrowserTestBase {
+    private static final String PAGE_WIDTH = "document.querySelector('.page').clientWidth";
+
+    @Test
+    void bookIsScrolledPagedZoomedAndSearched() throws IOException {
+        openFile("book.pdf", PdfFixture.createBook(200, 1));
+        waitForPage(1);
+        browser.pressKeys(Keys.ARROW_RIGHT);
+        waitForPage(2);
+        browser.pressKeys(Keys.PAGE_DOWN, Keys.PAGE_DOWN, Keys.SPACE);
+        waitForPage(3);
+        double initialWidth = browser.evaluateNumber(PAGE_WIDTH);
+        browser.clickButton("Zoom in");
+        assertThat(browser.evaluateNumber(PAGE_WIDTH)).isGreaterThan(1.2 * initialWidth);
+        browser.clickButton("Contents");
+        browser.clickButton("Middle");
+        waitForPage(100);
+
+        browser.pressControlKey("f");
+        browser.pressKeys("PAGE 19", Keys.ENTER);
+        browser.waitForText(".search", "2 of 11");
+        browser.waitForScript(
+                "document.querySelector('.highlight.selected').closest('.page').dataset.pageNumber == 190");
+        browser.pressKeys("x", Keys.ENTER);
+        browser.waitForText(".search", "No match");
+    }
+
+    @Test
+    void phoneShowsReflowedTextThatCanBeSearched() throws IOException {
+        browser.resizeWindow(Browser.PHONE_SIZE);
+        openFile("book.pdf", PdfFixture.createBook(200, 1));
+        browser.waitForFrameText("Text of page 1.");
+        assertThat(browser.evaluateNumber("parseFloat(getComputedStyle(" + FRAME + ".querySelector('p')).fontSize)"))
+                .isGreaterThanOrEqualTo(16);
+        assertThat(browser.evaluateNumber("document.documentElement.scrollWidth - innerWidth"))
+                .isZero();
+        browser.waitForElement(".book .search input").sendKeys("page 171.", Keys.ENTER);
+        browser.waitForText(".book .search", "1 of 1");
+        browser.waitUntilInViewport(FRAME + ".getElementById('171')");
+        browser.clickButton("Page view");
+        waitForPage(171);
+    }
+
+    @Test
+    void scanShowsItsFirstPageEarlyAndRecoversFromAnOutage() throws IOException {
+        byte[] scan = PdfFixture.createBook(40, 70);
+        // Stalls the sequential read, which starts after the first 384 KiB.
+        apiProxy.stallRequests("bytes=393216-");
+        openFile("scan.pdf", scan);
+        waitForPage(1);
+        browser.waitUntil("the sequential read starts", () -> apiProxy.getStalledRequestCount() == 1);
+        assertThat(countRangeRequests()).isEqualTo(3);
+
+        apiProxy.refuseRequests("GET /t/");
+        apiProxy.dropStalledRequests();
+        browser.waitForElement("#page-number").click();
+        browser.pressControlKey("a");
+        browser.pressKeys("30", Keys.ENTER);
+        browser.waitUntil("the page keeps retrying", () -> countRangeRequests() > 20);
+        apiProxy.refuseRequests(null);
+        waitForPage(30);
+        browser.waitForText("#progress", "Fetched and verified 2.8 MB of 2.8 MB");
+        assertThat(browser.listTexts(".notice.error")).isEmpty();
+    }
+
+    @Test
+    void wrongPageCountOfALargeFileIsCorrected() throws IOException {
+        String book = new String(PdfFixture.createBook(12, 70), ISO_8859_1).replace("/Count 12", "/Count 99");
+        openFile("damaged.pdf", book.getBytes(ISO_8859_1));
+        browser.waitForText(".toolbar", "of 12");
+        waitForPage(1);
+    }
+
+    @Test
+    void encryptedFileAsksForItsPassword() throws IOException {
+        openFile("private.pdf", PdfFixture.encryptBook(PdfFixture.createBook(1, 1), "sesame"));
+        browser.waitForElement("#password").sendKeys("wrong", Keys.ENTER);
+        browser.waitForText(".viewer", "The password is wrong");
+        browser.waitForElement("#password").sendKeys("sesame", Keys.ENTER);
+        waitForPage(1);
+    }
+
+    private long countRangeRequests() {
+        return apiProxy.getReceivedText()
+                .lines()
+                .filter(line -> line.contains("GET /t/"))
+                .count();
+    }
+
+    private void waitForPage(int pageNumber) {
+        browser.waitForScript("document.querySelector('#page-number').value === '" + pageNumber + "'");
+        browser.waitForScript(
+                "document.querySelector('.page[data-page-number=\"%1$d\"]').textContent.includes('page %1$d.')"
+                        .formatted(pageNumber));
+    }
+}

@@ -1,0 +1,90 @@
+package org.zinder.zircon.testbed.web;
+
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.web.Browser.FRAME;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.support.ui.Select;
+
+/** Encodings, text direction, XHTML and formulas. */
+class TextBrowserTest extends BrowserTestBase {
+    private static final String ARABIC = "مرحبا بكم في الأرشيف";
+    private static final String CHINESE = "欢迎来到档案馆";
+    private static final Charset GBK = Charset.forName("GBK");
+    private static final Charset WINDOWS_1256 = Charset.forName("windows-1256");
+
+    @Test
+    void byteOrderMarksAndDeclarationsAreHonored() throws IOException {
+        Map<String, byte[]> files = Map.of(
+                "little-endian.txt", ("\uFEFF" + CHINESE).getBytes(UTF_16LE),
+                "big-endian.html", ("\uFEFF<meta charset=gbk>" + CHINESE).getBytes(UTF_16BE),
+                "declared.xml", ("<?xml version='1.0' encoding='GB2312'?>" + CHINESE).getBytes(GBK),
+                "declared.html",
+                        ("<meta http-equiv=Content-Type content='text/html; charset=gbk'>" + CHINESE).getBytes(GBK),
+                "undeclared.html", CHINESE.getBytes(UTF_8));
+        String link = publisher.publishDirectory("texts", files);
+        for (String name : files.keySet()) {
+            browser.openLink(link + "/" + name);
+            waitForValidText(CHINESE);
+        }
+    }
+
+    @Test
+    void undeclaredEncodingIsReportedAndCanBeChosen() throws IOException {
+        openFile("a.txt", CHINESE.getBytes(GBK));
+        chooseEncoding("gbk", CHINESE);
+        openFile("a.html", ARABIC.getBytes(WINDOWS_1256));
+        chooseEncoding("windows-1256", ARABIC);
+        openFile("a.txt", "No mark".getBytes(UTF_16LE));
+        chooseEncoding("utf-16le", "No mark");
+    }
+
+    @Test
+    void arabicWithoutADirectionRunsRightToLeft() throws IOException {
+        openFile("a.html", ("<style>p { margin: 0; padding: 0 }</style><h1>PDF</h1><p>" + ARABIC).getBytes(UTF_8));
+        browser.waitForScript("getComputedStyle(" + FRAME + ".querySelector('p')).direction === 'rtl'");
+    }
+
+    @Test
+    void xhtmlWithEmptyElementsShowsItsFormulasAndDrawings() throws IOException {
+        String document = """
+                <html xmlns="http://www.w3.org/1999/xhtml" xmlns:m="http://www.w3.org/1998/Math/MathML">
+                <head><title/><script src="a.js"/></head><body>Result<m:math><m:semantics><m:mrow>
+                <m:mfrac><m:mn id="one">1</m:mn><m:mn id="two">2</m:mn></m:mfrac><m:mo>+</m:mo>
+                <m:mfenced><m:msup><m:mn id="ten">10</m:mn><m:mn id="three">3</m:mn></m:msup></m:mfenced>
+                </m:mrow><m:annotation>source</m:annotation></m:semantics></m:math>
+                <svg xmlns="http://www.w3.org/2000/svg" width="70" height="20"/></body></html>
+                """;
+        String malformed = document.replace("Result", "Result<br>");
+        for (String content : new String[] {document, malformed}) {
+            openFile("a.xhtml", content.getBytes(UTF_8));
+            browser.waitForScript(FRAME + ".querySelector('img').naturalWidth === 70");
+            assertThat((String) browser.evaluateScript(FRAME + ".body.textContent"))
+                    .isEqualToIgnoringWhitespace("Result12+(103)");
+            assertThat(getEdge("one", "bottom")).isLessThanOrEqualTo(getEdge("two", "top"));
+            assertThat(getEdge("three", "bottom")).isLessThan(getEdge("ten", "bottom") - 2);
+        }
+    }
+
+    private double getEdge(String id, String edge) {
+        return browser.evaluateNumber(FRAME + ".getElementById('" + id + "').getBoundingClientRect()." + edge);
+    }
+
+    private void chooseEncoding(String encoding, String expectedText) {
+        browser.waitForText(".viewer .warning", "Choose its encoding");
+        new Select(browser.waitForElement("#encoding")).selectByValue(encoding);
+        waitForValidText(expectedText);
+    }
+
+    private void waitForValidText(String expectedText) {
+        browser.waitForScript(
+                "(document.querySelector('.text') ?? %s.body).innerText.includes('%s')".formatted(FRAME, expectedText));
+        assertThat(browser.waitForElement(".viewer").getText()).doesNotContain("Choose its encoding");
+    }
+}
