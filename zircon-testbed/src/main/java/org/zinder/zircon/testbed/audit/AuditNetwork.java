@@ -28,7 +28,7 @@ import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
-/** A simulated network without churn, in which every key is saved and every node is tapped. */
+/** A simulated network without churn, in which every key is saved and every initial node is tapped. */
 final class AuditNetwork implements AutoCloseable {
     /** A 7 MB file. */
     static final int DOCUMENT_CHUNK_COUNT = 214;
@@ -46,14 +46,21 @@ final class AuditNetwork implements AutoCloseable {
     private final HostTap[] taps;
 
     AuditNetwork(AuditOptions options) {
+        this(options, options.nodeCount());
+    }
+
+    AuditNetwork(AuditOptions options, int nodeCount) {
         simulator = new SimulatedNetwork(options.seed(), options.profile(), options.threadCount());
-        taps = new HostTap[options.nodeCount()];
+        taps = new HostTap[nodeCount];
         simulator.setHostWrapper((node, host) -> {
+            if (node.getIndex() >= nodeCount) {
+                return host;
+            }
             taps[node.getIndex()] = new HostTap(host);
             return taps[node.getIndex()].createTappedHost();
         });
         List<SimulatedNode> publicNodes = new ArrayList<>();
-        for (int index = 0; index < options.nodeCount(); index++) {
+        for (int index = 0; index < nodeCount; index++) {
             SimulatedNode node = simulator.createNode(Role.VOLUNTEER);
             nodeById.put(node.getMember().id(), node);
             // The network's own seeds cannot admit thousands of nodes a second.

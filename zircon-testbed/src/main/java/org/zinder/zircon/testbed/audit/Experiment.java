@@ -8,17 +8,21 @@ import java.util.function.BiFunction;
 /** The experiments of the privacy audit. Each starts a network of its own, so that none depends on another. */
 public enum Experiment {
     LINKING,
+    READERS,
     COUNTING,
     ORIGIN,
     CACHE,
     EXIT,
     COLLUSION,
+    GUARDS,
     REAL_LINKING,
     SEIZURE;
 
     public List<Finding> run(AuditOptions options) throws IOException, InterruptedException {
         return switch (this) {
             case LINKING -> LinkingExperiment.run(options);
+            case READERS -> ReaderExperiment.run(options);
+            case GUARDS -> GuardExperiment.run(options);
             case COUNTING -> runSimulated(options, CountingExperiment::run);
             case ORIGIN -> runSimulated(options, OriginExperiment::run);
             case CACHE -> runSimulated(options, CacheExperiment::run);

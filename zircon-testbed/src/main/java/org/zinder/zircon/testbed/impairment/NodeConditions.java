@@ -30,6 +30,10 @@ public record NodeConditions(
 
     /** The same link with a public address, as a seed needs. */
     public NodeConditions withoutNat() {
+        return withNat(NatKind.NONE);
+    }
+
+    public NodeConditions withNat(NatKind kind) {
         return new NodeConditions(
                 site,
                 extraRoundTripNanos,
@@ -37,6 +41,6 @@ public record NodeConditions(
                 downlinkBytesPerSecond,
                 lossRate,
                 meanLossBurstLength,
-                NatKind.NONE);
+                kind);
     }
 }

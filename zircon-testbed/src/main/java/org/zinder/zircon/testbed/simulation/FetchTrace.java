@@ -1,6 +1,5 @@
 package org.zinder.zircon.testbed.simulation;
 
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.message.FetchResult;
@@ -14,7 +13,7 @@ import org.zinder.zircon.core.model.ColorSet;
 
 /**
  * Follows one fetch request by causality and checks the {@code unlinkable} invariant on it. The check uses no color: it
- * compares the nodes to which the reader has handed a tunnel with the nodes that receive the key. A chunk retraces the
+ * compares the reader's {@link AddressHandlers} with the nodes that receive the key. A chunk retraces the
  * path of its key, so the same comparison covers the chunk and the serving node.
  *
  * <p>Each sealed fetch gets a {@link ChunkKey} instance of its own, and messages pass as objects. A request belongs to
@@ -37,9 +36,9 @@ record FetchTrace(Origin origin, int hopCount) {
     static @Nullable FetchTrace traceSeal(NodeProcess process, TunnelMessage message) {
         if (message instanceof TunnelMessage.Submit submit && submit.operation() instanceof Operation.Fetch fetch) {
             process.shard.statistics.tracedFetchCount++;
+            process.node.addressHandlers.onTunnelUsed();
             return new FetchTrace(
-                    new Origin(
-                            fetch.key(), process.node.getAddressHandlers(), process.getNanoTime(), new AtomicBoolean()),
+                    new Origin(fetch.key(), process.node.addressHandlers, process.getNanoTime(), new AtomicBoolean()),
                     0);
         }
         FetchTrace current = process.shard.currentTrace;
@@ -63,6 +62,7 @@ record FetchTrace(Origin origin, int hopCount) {
 
     /** Checks a message that {@code sender} sends, and returns the trace that its delivery runs under. */
     static @Nullable FetchTrace traceSend(NodeProcess sender, SimulatedNode receiver, Message message) {
+        sender.node.addressHandlers.onMessageSent(receiver, message);
         if (!(message instanceof Message.Request request)) {
             return sender.shard.currentTrace;
         }
@@ -119,6 +119,5 @@ record FetchTrace(Origin origin, int hopCount) {
         }
     }
 
-    /** {@code addressHandlers} is the reader and the first nodes of its tunnels. */
-    record Origin(ChunkKey key, List<SimulatedNode> addressHandlers, long startNanos, AtomicBoolean linked) {}
+    record Origin(ChunkKey key, AddressHandlers addressHandlers, long startNanos, AtomicBoolean linked) {}
 }

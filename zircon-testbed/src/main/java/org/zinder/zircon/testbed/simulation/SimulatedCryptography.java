@@ -70,6 +70,7 @@ public final class SimulatedCryptography implements Cryptography {
 
     @Override
     public Handshake startHandshake() {
+        process.node.addressHandlers.onTunnelUsed();
         Offer offer = new Offer(process.node, process.networkRandom.nextInt());
         return new Handshake() {
             private boolean finished;
@@ -90,7 +91,7 @@ public final class SimulatedCryptography implements Cryptography {
                     return null;
                 }
                 finished = true;
-                offer.firstNodes.forEach(process.node::addAddressHandler);
+                offer.firstNodes.forEach(process.node.addressHandlers::addFirstNode);
                 return new Established(
                         channel.endorsed.middle, channel.exit, Hello.LOCAL, new ChannelEnd(channel, true));
             }

@@ -334,8 +334,17 @@ public final class SimulatedNetwork implements AutoCloseable {
 
     @Nullable
     SimulatedNode findNode(InetSocketAddress address) {
+        return address.getPort() == SimulatedNode.PORT ? findNodeByHost(address) : null;
+    }
+
+    @Nullable
+    SimulatedNode findNodeByHost(InetSocketAddress address) {
         int index = SimulatedAddresses.getNodeIndex(address);
-        return index >= 0 && index < nodes.size() && address.getPort() == SimulatedNode.PORT ? nodes.get(index) : null;
+        return index >= 0 && index < nodes.size() ? nodes.get(index) : null;
+    }
+
+    List<InetSocketAddress> getSeeds() {
+        return seeds;
     }
 
     NodeSettings createSettings(SimulatedNode node, @Nullable List<InetSocketAddress> ownSeeds) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.ProtocolNode;
 import org.zinder.zircon.core.host.ChunkStore;
@@ -26,12 +25,10 @@ public final class SimulatedNode {
 
     private static final long DEFAULT_CAPACITY_BYTES = 20_000_000_000L;
 
-    /** The trace check remembers this many first nodes of the node's own tunnels, several times its guard count. */
-    private static final int MAX_ADDRESS_HANDLER_COUNT = 16;
-
     final SimulatedNetwork network;
     final NodeShard shard;
     final @Nullable SharedCore core;
+    final AddressHandlers addressHandlers = new AddressHandlers(this);
 
     private final int index;
     private final Member member;
@@ -43,7 +40,7 @@ public final class SimulatedNode {
     private ChunkStore chunkStoreView;
     private @Nullable List<InetSocketAddress> seeds;
     private UnaryOperator<Host> hostWrapper = UnaryOperator.identity();
-    private List<SimulatedNode> addressHandlers = List.of(this);
+
     private @Nullable NodeProcess process;
     private @Nullable ProtocolNode protocolNode;
     private long startNanos;
@@ -159,6 +156,7 @@ public final class SimulatedNode {
         process = new NodeProcess(this, random.split());
         startNanos = process.getNanoTime();
         chunkStore.attach(process);
+        addressHandlers.onProcessStarted();
         Cryptography cryptography = new SimulatedCryptography(process);
         Host host = new Host(process, random.split(), process.transport, cryptography, chunkStoreView, stateStore);
         return hostWrapper.apply(network.wrapHost(this, host));
@@ -194,6 +192,7 @@ public final class SimulatedNode {
         }
         chunkStore.wipeChunks();
         stateStore.state = null;
+        addressHandlers.clear();
     }
 
     /** Freezes the process. Its clock keeps running, and its timers and messages wait. */
@@ -244,18 +243,8 @@ public final class SimulatedNode {
                 : address;
     }
 
-    /** An immutable list of this node and the first nodes of its recent tunnels. */
-    List<SimulatedNode> getAddressHandlers() {
-        return addressHandlers;
-    }
-
-    void addAddressHandler(SimulatedNode firstNode) {
-        if (!addressHandlers.contains(firstNode)) {
-            addressHandlers = Stream.concat(
-                            Stream.of(this, firstNode), addressHandlers.stream().skip(1))
-                    .limit(MAX_ADDRESS_HANDLER_COUNT + 1)
-                    .toList();
-        }
+    boolean hasSeedOfUnknownColor(SimulatedNode node) {
+        return Objects.requireNonNullElse(seeds, network.getSeeds()).contains(node.getAddress());
     }
 
     private NodeProcess getProcess() {

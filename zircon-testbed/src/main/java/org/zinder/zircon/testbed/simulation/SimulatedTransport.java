@@ -44,11 +44,12 @@ final class SimulatedTransport implements Transport {
 
     @Override
     public void punchHole(InetSocketAddress address) {
-        if (process.node.getConditions().natKind() != NatKind.PORT_RESTRICTED) {
+        SimulatedNode target = process.node.network.findNode(address);
+        if (target == null) {
             return;
         }
-        SimulatedNode target = process.node.network.findNode(address);
-        if (target != null) {
+        process.node.addressHandlers.onDatagramSent(target);
+        if (process.node.getConditions().natKind() == NatKind.PORT_RESTRICTED) {
             long nowNanos = process.getNanoTime();
             mappingExpiryNanos.values().removeIf((long expiryNanos) -> expiryNanos <= nowNanos);
             mappingExpiryNanos.put(target.getIndex(), nowNanos + NatKind.MAPPING_TIMEOUT.toNanos());
@@ -92,6 +93,7 @@ final class SimulatedTransport implements Transport {
     void addLink(SimulatedLink link) {
         link.openIndex = openLinks.size();
         openLinks.add(link);
+        process.node.addressHandlers.addInformedNode(link.remoteNode);
         if (!link.getRemoteEnd().process.isRunning()) {
             link.startOutage();
         }

@@ -15,7 +15,7 @@ class AuditTest {
     private static final AuditOptions OPTIONS = new AuditOptions(200, 200, 1, NetworkProfile.REFERENCE, 1);
 
     @ParameterizedTest
-    @EnumSource(names = {"COUNTING", "EXIT"})
+    @EnumSource(names = {"READERS", "COUNTING", "EXIT"})
     void attackFailsOnTheProtocolAndSucceedsOnItsControl(Experiment experiment) throws Exception {
         assertThat(experiment.run(OPTIONS)).isNotEmpty().allMatch(Finding::isPassed);
     }

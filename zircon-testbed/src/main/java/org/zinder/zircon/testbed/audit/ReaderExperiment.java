@@ -1,0 +1,137 @@
+package org.zinder.zircon.testbed.audit;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NatKind;
+import org.zinder.zircon.testbed.impairment.NodeConditions;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+import org.zinder.zircon.testbed.simulation.TrafficStatistics;
+
+/** Runs the trace check on nodes without a ring position, from the moment at which they start. */
+final class ReaderExperiment {
+    private static final List<Integer> SMALL_NODE_COUNTS = List.of(16, 200);
+    private static final int TRIALS_PER_READER = 50;
+    private static final Duration MAX_START_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final AuditNetwork network;
+    private final List<SimulatedNode> seeds;
+    private final int nodeCount;
+    private final int readerCount;
+    private final List<Finding> findings = new ArrayList<>();
+
+    private ReaderExperiment(AuditNetwork network, AuditOptions options) {
+        this.network = network;
+        this.seeds = List.copyOf(network.getNodes().subList(0, SimulatedNetwork.SEED_COUNT));
+        this.nodeCount = network.getNodes().size();
+        this.readerCount = options.trialCount() / TRIALS_PER_READER;
+    }
+
+    static List<Finding> run(AuditOptions options) {
+        return Stream.concat(SMALL_NODE_COUNTS.stream(), Stream.of(options.nodeCount()))
+                .distinct()
+                .flatMap(nodeCount -> {
+                    try (AuditNetwork network = new AuditNetwork(options, nodeCount)) {
+                        return new ReaderExperiment(network, options).run().stream();
+                    }
+                })
+                .toList();
+    }
+
+    private List<Finding> run() {
+        List<SimulatedNode> controlReaders = createNodes(Role.READER);
+        controlReaders.forEach(reader -> reader.setHostWrapper(this::dialAllSeeds));
+        Share control = measureDownloads(controlReaders);
+        measureGroups("", control);
+        return findings;
+    }
+
+    private void measureGroups(String condition, Share control) {
+        List<SimulatedNode> readers = createNodes(Role.READER);
+        addFinding("new readers" + condition, readers, control);
+        addFinding("returning readers" + condition, readers, control);
+        addFinding("unreachable volunteers" + condition, createNodes(Role.VOLUNTEER), control);
+    }
+
+    private void addFinding(String group, List<SimulatedNode> readers, Share control) {
+        findings.add(new Finding(
+                "linked fetches at " + nodeCount + " nodes: " + group, measureDownloads(readers), 0.0, control));
+    }
+
+    /** The control: a reader that opens links to the seeds of every color. */
+    private Host dialAllSeeds(Host host) {
+        seeds.forEach(seed -> host.transport().dial(seed.getAddress(), link -> {
+            if (link != null) {
+                link.close();
+            }
+        }));
+        return host;
+    }
+
+    private List<SimulatedNode> createNodes(Role role) {
+        return Stream.generate(() -> {
+                    NodeConditions drawn = network.drawNode().getConditions();
+                    return network.simulator.createNode(
+                            role, role == Role.READER ? drawn : drawn.withNat(NatKind.SYMMETRIC));
+                })
+                .limit(readerCount)
+                .toList();
+    }
+
+    /** A request that the check could not trace, and a chunk that never arrives, count as linked. */
+    private Share measureDownloads(List<SimulatedNode> readers) {
+        AtomicInteger pendingCount = new AtomicInteger();
+        var _ = network.simulator.drainStatistics();
+        for (SimulatedNode reader : readers) {
+            reader.start();
+            ChunkSession session = reader.getProtocolNode().openSession();
+            for (ChunkKey key : drawKeys()) {
+                pendingCount.incrementAndGet();
+                fetchUntilFound(reader, session, key, pendingCount);
+            }
+            network.simulator.runFor(MAX_START_INTERVAL
+                    .multipliedBy(SMALL_NODE_COUNTS.getFirst())
+                    .dividedBy(nodeCount));
+        }
+        var _ = network.simulator.runUntil(() -> pendingCount.get() == 0, TIMEOUT);
+        readers.forEach(SimulatedNode::stop);
+        TrafficStatistics statistics = network.simulator.drainStatistics();
+        return Share.of(
+                statistics.getLinkedFetchCount() + statistics.getUntracedRequestCount() + pendingCount.get(),
+                statistics.getTracedFetchCount());
+    }
+
+    /** Each seed holds one key of the document, or no path in a large network would meet a seed. */
+    private List<ChunkKey> drawKeys() {
+        return Stream.concat(
+                        seeds.stream()
+                                .map(seed -> new ChunkKey(
+                                        seed.getMember().getLocation() + 1,
+                                        network.getRandom().nextLong(),
+                                        1,
+                                        1)),
+                        network.drawKeys(AuditNetwork.DOCUMENT_CHUNK_COUNT - seeds.size()).stream())
+                .toList();
+    }
+
+    private static void fetchUntilFound(
+            SimulatedNode reader, ChunkSession session, ChunkKey key, AtomicInteger pendingCount) {
+        session.fetch(key, ChunkSession.Urgency.BULK, result -> {
+            if (result instanceof FetchResult.Found) {
+                pendingCount.decrementAndGet();
+            } else {
+                reader.getScheduler().schedule(RETRY_DELAY, () -> fetchUntilFound(reader, session, key, pendingCount));
+            }
+        });
+    }
+}
