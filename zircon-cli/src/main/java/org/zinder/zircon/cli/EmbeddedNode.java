@@ -1,14 +1,14 @@
 package org.zinder.zircon.cli;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.zinder.zircon.node.client.LocalFiles;
 import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.config.SystemPaths;
 import org.zinder.zircon.node.runtime.ZirconNode;
 
 /** A node that lives until the command's process exits. */
@@ -18,42 +18,42 @@ final class EmbeddedNode {
 
     private EmbeddedNode() {}
 
-    /** Starts a node and waits until it can fetch. Without {@code dataDirectory} it uses a temporary one. */
+    /** Starts a node and waits until it can fetch. Without {@code dataDirectory} it keeps only its color and guards. */
     static ApiEndpoint start(Path inviteFile, @Nullable Path dataDirectory) throws IOException, InterruptedException {
-        Path directory = dataDirectory != null ? dataDirectory : Files.createTempDirectory("zircon-");
-        Runnable removeDirectory = dataDirectory != null ? () -> {} : () -> deleteDirectory(directory);
-        ZirconNode node;
-        try {
-            node = ZirconNode.start(NodeConfig.createEphemeral(directory, inviteFile));
-        } catch (IOException | RuntimeException e) {
-            removeDirectory.run();
-            throw e;
-        }
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            node.close();
-            removeDirectory.run();
-        }));
-        waitUntilReady(node);
+        Path statePath = dataDirectory == null
+                ? SystemPaths.getStateHome().resolve("zircon-reader")
+                : new DataDirectory(dataDirectory).getStateFile();
+        ZirconNode node = dataDirectory == null
+                ? startReader(inviteFile, statePath)
+                : ZirconNode.start(NodeConfig.createEphemeral(dataDirectory, inviteFile));
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+        waitUntilReady(node, statePath);
         return node.getApiEndpoint();
     }
 
-    private static void waitUntilReady(ZirconNode node) throws InterruptedException {
+    private static ZirconNode startReader(Path inviteFile, Path stateDirectory) throws IOException {
+        try {
+            return ZirconNode.startReader(inviteFile, stateDirectory);
+        } catch (FileSystemException e) {
+            throw new CommandException(
+                    ExitCode.FAILURE,
+                    "cannot keep the guards in " + stateDirectory
+                            + "; make it writable, or select another directory with $XDG_STATE_HOME or --data-dir",
+                    e);
+        }
+    }
+
+    private static void waitUntilReady(ZirconNode node, Path statePath) throws InterruptedException {
         long startNanos = System.nanoTime();
         while (!node.getStatus().ready()) {
             if (System.nanoTime() - startNanos > JOIN_TIMEOUT.toNanos()) {
                 throw new CommandException(
                         ExitCode.RETRY_LATER,
-                        "retry later: could not join the invite's network within " + JOIN_TIMEOUT.toSeconds() + " s");
+                        "retry later: could not join the invite's network within " + JOIN_TIMEOUT.toSeconds()
+                                + " s. If that persists while you are online, delete " + statePath
+                                + " to try other seeds, which shows your address to more nodes");
             }
             Thread.sleep(POLL_INTERVAL);
-        }
-    }
-
-    private static void deleteDirectory(Path directory) {
-        try {
-            LocalFiles.deleteRecursively(directory);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

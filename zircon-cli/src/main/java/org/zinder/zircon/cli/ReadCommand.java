@@ -29,8 +29,8 @@ abstract class ReadCommand extends TransferCommand {
     @Option(
             names = "--invite",
             paramLabel = "FILE",
-            description = "Join with this reader invite for this command only, instead of using a running node. With"
-                    + " --data-dir the guards are kept there for the next command; otherwise nothing is kept.")
+            description = "Join with this reader invite for this command only, instead of using a running node. Your"
+                    + " guards are kept for the next command: in --data-dir, else in $XDG_STATE_HOME/zircon-reader.")
     @Nullable
     Path inviteFile;
 

@@ -18,6 +18,7 @@ import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.membership.BulletinGossip;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.BulletinMessage;
+import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
@@ -26,7 +27,6 @@ import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
-import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
@@ -77,9 +77,9 @@ public final class ProtocolNode {
         this.bulletins = new BulletinGossip(host, peers, this::applyBulletin);
         this.router = new Router(host, peers, this::getNetworkSize, settings, wiring, counters);
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
-        this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizeHistory, this::onRingChanged);
+        this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizeHistory, wiring);
         this.storage = new Storage(host, settings, ring, router::routeFromExit, counters);
-        this.tunnels = new Tunnels(host, peers, dialer, router, wiring, wiring);
+        this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
     }
 
@@ -90,7 +90,7 @@ public final class ProtocolNode {
         if (initialState.bulletin() instanceof Opaque saved) {
             bulletins.offerBulletin(saved);
         }
-        ring.start(initialState.knownPeers());
+        ring.start(initialState);
         tunnels.start(initialState.guards(), savedSizeHistory.peak());
     }
 
@@ -126,7 +126,7 @@ public final class ProtocolNode {
                 peers.getRoutingTable().size(),
                 tunnels.listLinkedGuards().size());
         return new NodeStatus(
-                client.isReady() && (ring.isKnownOffRing() || (ring.isOnRing() && storageStatus.synced())),
+                client.isReady() && (peers.isConfined() || (ring.isOnRing() && storageStatus.synced())),
                 peers.getSelf().role(),
                 peers.getSelf().color(),
                 peers.getReachability(),
@@ -150,8 +150,7 @@ public final class ProtocolNode {
         if (host.stateStore().load() instanceof StateStore.SavedState saved) {
             return saved;
         }
-        Color color = self.role() == Role.READER ? Color.ALL.get(host.random().nextInt(Color.COUNT)) : self.color();
-        return new StateStore.SavedState(color, List.of(), List.of(), SizeHistory.UNKNOWN, null);
+        return new StateStore.SavedState(self.color(), null, List.of(), List.of(), SizeHistory.UNKNOWN, null);
     }
 
     private void saveState() {
@@ -159,7 +158,8 @@ public final class ProtocolNode {
         host.stateStore()
                 .save(new StateStore.SavedState(
                         peers.getSelf().color(),
-                        tunnels.listGuardContacts(),
+                        ring.getEntrySeed(),
+                        tunnels.listGuardSample(),
                         ring.listKnownPeers(),
                         savedSizeHistory,
                         bulletins.findEncodedBulletin()));
@@ -175,9 +175,15 @@ public final class ProtocolNode {
         return ring.getNetworkSize();
     }
 
+    /** The request names this node, so without a ring position it stays within its color ({@code unlinkable}). */
     private void requestHolePunch(Contact contact) {
         if (peers.findPublicAddress() instanceof InetSocketAddress address) {
-            router.route(new Operation.PunchHole(contact.id(), address), _ -> {});
+            router.route(
+                    new Operation.PunchHole(contact.id(), address),
+                    peers.isOnRing()
+                            ? ColorSet.ALL
+                            : ColorSet.of(peers.getSelf().color()),
+                    _ -> {});
         }
     }
 
@@ -190,7 +196,7 @@ public final class ProtocolNode {
     }
 
     /** Routes events and messages between the packages, which do not know each other. */
-    private final class Wiring implements PeerTable.Listener, Destination, Directory, Tunnels.Listener {
+    private final class Wiring implements PeerTable.Listener, Destination, Directory, Ring.Listener, Tunnels.Listener {
         @Override
         public void onPeerChanged(Peer peer) {
             ring.onPeerChanged(peer);
@@ -203,6 +209,7 @@ public final class ProtocolNode {
             switch (message) {
                 case Message.TunnelFrame frame -> tunnels.handleFrame(peer, frame);
                 case Message.Request(int requestId, Query query) -> handleRequest(peer, requestId, query);
+                case ContactNotice _ -> ring.onContactNotice(peer);
                 case Message.TunnelClose close -> tunnels.handleClose(peer, close);
                 case BulletinMessage bulletinMessage -> bulletins.handleMessage(peer, bulletinMessage);
                 case StorageNotice notice
@@ -226,16 +233,34 @@ public final class ProtocolNode {
             switch (operation) {
                 case Operation.OnChunk onChunk -> storage.coordinate(onChunk, allowedColors, callback);
                 case Operation.OnNode onNode -> ring.execute(onNode, callback);
+                case Operation.GuardLookup lookup -> callback.accept(ring.listGuardCandidates(lookup.color()));
                 case Operation.Lookup _ -> callback.accept(ring.listContacts());
             }
         }
 
         @Override
         public void sampleContacts(Consumer<List<Contact>> callback) {
-            router.lookUp(host.random().nextLong(), contacts -> {
-                ring.rememberContacts(contacts);
-                callback.accept(contacts);
-            });
+            router.lookUp(host.random().nextLong(), callback);
+        }
+
+        @Override
+        public void onRingChanged() {
+            ProtocolNode.this.onRingChanged();
+        }
+
+        @Override
+        public void onReachabilityTested(boolean unreachable) {
+            tunnels.onReachabilityTested(unreachable);
+        }
+
+        @Override
+        public void onEntrySeedChanged() {
+            saveAlarm.runWithin(0);
+        }
+
+        @Override
+        public void onGuardLoadChanged(int guardLoad) {
+            ring.advertiseGuardLoad(guardLoad);
         }
 
         @Override

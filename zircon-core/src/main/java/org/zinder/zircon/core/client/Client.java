@@ -13,7 +13,7 @@ import org.zinder.zircon.core.tunnel.Tunnels;
 public final class Client {
     private final Host host;
     private final Counters counters;
-    private final ColorSet routableColors;
+    private final Tunnels tunnels;
     private final int replicaCount;
     private final TunnelPool pool;
     private final Session sharedSession;
@@ -23,7 +23,7 @@ public final class Client {
     public Client(Host host, Tunnels tunnels, Member self, int replicaCount, Counters counters) {
         this.host = host;
         this.counters = counters;
-        this.routableColors = ColorSet.ALL.without(self.color());
+        this.tunnels = tunnels;
         this.replicaCount = replicaCount;
         this.dispatchAlarm = new Alarm(host.scheduler(), this::dispatchTasks);
         this.pool = new TunnelPool(host, self.role(), tunnels, counters, this::dispatchSoon);
@@ -60,7 +60,7 @@ public final class Client {
     }
 
     ColorSet getRoutableColors() {
-        return routableColors;
+        return ColorSet.ALL.without(tunnels.getOwnColor());
     }
 
     int getReplicaCount() {

@@ -144,7 +144,10 @@ final class Task implements Cancellable {
     void sendThrough(Tunnel tunnel) {
         queued = false;
         deadlineNanos = Math.min(deadlineNanos, scheduler.getNanoTime() + BULK_TIMEOUT_NANOS * getDelayFactor());
-        Attempt attempt = tunnel.submit(this, selectColors(tunnel), getWindow(tunnel));
+        // A new reader may have planned the task before she knew her color.
+        ColorSet colors = new ColorSet(
+                selectColors(tunnel).bits() & session.getRoutableColors().bits());
+        Attempt attempt = tunnel.submit(this, colors, getWindow(tunnel));
         attempts.add(attempt);
         openAttempts.add(attempt);
         scheduleTimers();

@@ -135,6 +135,9 @@ final class TunnelPool implements Tunnel.Listener {
     }
 
     private void maintainTunnels() {
+        active.stream()
+                .filter(tunnel -> !tunnels.listLinkedGuards().contains(tunnel.getGuard()))
+                .forEach(this::expireTunnel);
         retireExpiredTunnels();
         draining.stream().filter(Tunnel::isIdle).toList().forEach(Tunnel::close);
         if (!draining.isEmpty()) {

@@ -1,8 +1,8 @@
 package org.zinder.zircon.core.host;
 
-import java.net.InetSocketAddress;
 import java.util.List;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Seed;
 
 /**
  * What a node takes from its invite.
@@ -11,10 +11,10 @@ import org.zinder.zircon.core.model.Member;
  * @param pathCacheBytes the memory for chunks that passed through this node as a greedy hop
  */
 public record NodeSettings(
-        Member self, List<InetSocketAddress> seeds, int replicaCount, long pathCacheBytes, RepairPolicy repairPolicy) {
+        Member self, List<Seed> seeds, int replicaCount, long pathCacheBytes, RepairPolicy repairPolicy) {
     public static final long DEFAULT_PATH_CACHE_BYTES = 8 * 1024 * 1024;
 
-    public NodeSettings(Member self, List<InetSocketAddress> seeds, int replicaCount) {
+    public NodeSettings(Member self, List<Seed> seeds, int replicaCount) {
         this(self, seeds, replicaCount, DEFAULT_PATH_CACHE_BYTES, RepairPolicy.LAZY);
     }
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 
 /** Keeps the little that a node remembers across restarts, apart from chunks. */
@@ -16,16 +17,22 @@ public interface StateStore {
     /** Replaces the state atomically, without blocking the caller. A crash may lose the latest calls. */
     void save(SavedState state);
 
+    /** {@code failureCount} counts the half hours and the starts in which the guard was unreachable, since its last link. */
+    record SavedGuard(Contact contact, int failureCount) {}
+
     /**
      * State that belongs to no request.
      *
-     * @param color the node's color, which a reader draws at random on its first start
+     * @param color the node's color, which a reader takes from her first seed
+     * @param entrySeed a reader's first seed, or the one that she has selected and that has not answered yet
+     * @param guards the guard sample, in the order of preference
      * @param knownPeers nodes to join through when every seed is down
      * @param bulletin the newest signed bulletin, if the node has received one
      */
     record SavedState(
             Color color,
-            List<Contact> guards,
+            @Nullable Seed entrySeed,
+            List<SavedGuard> guards,
             List<Contact> knownPeers,
             SizeHistory sizeHistory,
             @Nullable Opaque bulletin) {}

@@ -82,9 +82,36 @@ public final class Dialer {
 
     /**
      * Calls back, never inside this call, with the peer that has the contact's id and color, or with null. The callback
-     * must hold the peer to keep the link.
+     * must hold the peer to keep the link. Any member may have named the address, so a confined node does not dial it.
      */
     public void connect(Contact contact, Consumer<@Nullable Peer> callback) {
+        if (peers.isConfined()) {
+            refuseDial(callback);
+        } else {
+            connectUnchecked(contact, callback);
+        }
+    }
+
+    /**
+     * Like {@link #connect}, for a node of this node's color that has signed its address. An existing link to another
+     * address does not count, because a third member may be forwarding its datagrams.
+     */
+    public void connectVerified(Contact contact, Consumer<@Nullable Peer> callback) {
+        if (contact.color() != peers.getSelf().color()) {
+            refuseDial(callback);
+            return;
+        }
+        connectUnchecked(
+                contact,
+                peer -> callback.accept(
+                        peer != null && peer.getRemoteAddress().equals(contact.address()) ? peer : null));
+    }
+
+    private void refuseDial(Consumer<@Nullable Peer> callback) {
+        host.scheduler().schedule(0, () -> callback.accept(null));
+    }
+
+    private void connectUnchecked(Contact contact, Consumer<@Nullable Peer> callback) {
         Consumer<@Nullable Peer> verifyingCallback = peer -> callback.accept(verifyPeer(contact, peer));
         Peer existing = peers.findPeer(contact.id());
         if (existing != null) {
@@ -110,7 +137,7 @@ public final class Dialer {
     /** Opens a link to whichever member answers at {@code address}. Calls back, never inside this call. */
     public void dial(InetSocketAddress address, Consumer<@Nullable Peer> callback) {
         if (!budget.tryAcquire()) {
-            host.scheduler().schedule(0, () -> callback.accept(null));
+            refuseDial(callback);
             return;
         }
         if (findResponsivePeer(address) instanceof Peer linked) {

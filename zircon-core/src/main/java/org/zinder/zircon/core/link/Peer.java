@@ -13,6 +13,7 @@ import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
@@ -49,6 +50,8 @@ public final class Peer implements Neighbor, Link.Listener {
     private final long openedAtNanos;
     private @Nullable PeerStatus status;
     private @Nullable PeerStatus sentStatus;
+    private @Nullable ContactNotice contactNotice;
+    private @Nullable ContactNotice sentContactNotice;
     private @Nullable Map<Integer, PendingRequest> pendingRequests;
     private int nextRequestId;
     private int routingHoldCount;
@@ -121,6 +124,19 @@ public final class Peer implements Neighbor, Link.Listener {
 
     public @Nullable PeerStatus getStatus() {
         return status;
+    }
+
+    public @Nullable ContactNotice getContactNotice() {
+        return contactNotice;
+    }
+
+    /** Only a peer that keeps the link for routing can have this node as a ring neighbor. */
+    public void sendContactNoticeIfNeeded(ContactNotice current) {
+        if (getRemoteInterest() == Interest.ROUTING
+                && !current.equals(sentContactNotice)
+                && send(current, TrafficClass.CONTROL)) {
+            sentContactNotice = current;
+        }
     }
 
     /** Whether the link is open and the peer has a ring position. */
@@ -248,6 +264,10 @@ public final class Peer implements Neighbor, Link.Listener {
                 contact = null;
                 hasRingPosition = received.reachability() != Reachability.NONE && member.role() != Role.READER;
                 table.handleStatus(this, received, first);
+            }
+            case ContactNotice received -> {
+                contactNotice = received;
+                table.handleMessage(this, received);
             }
             default -> table.handleMessage(this, message);
         }

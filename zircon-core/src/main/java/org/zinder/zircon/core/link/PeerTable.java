@@ -23,6 +23,8 @@ import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.StorageNotice;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
@@ -43,7 +45,7 @@ public final class PeerTable {
     private static final Duration INVITE_CONFLICT_MEMORY = Duration.ofMinutes(10);
 
     private final Host host;
-    private final Member self;
+
     private final Listener listener;
     private final long incarnation;
     private final Set<Peer> peers = new LinkedHashSet<>();
@@ -53,6 +55,9 @@ public final class PeerTable {
     private final Map<NodeId, Peer> duplicatesById = new HashMap<>(0);
     private final RoutingTable routingTable = new RoutingTable();
     private final QueryLimiter queryLimiter;
+    private Member self;
+    private boolean confined;
+    private boolean colorPending;
     private Reachability reachability = Reachability.NONE;
 
     /** The result of the last vote if nobody has dissented since. Every lookup answer needs it. */
@@ -78,13 +83,43 @@ public final class PeerTable {
     public PeerTable(Host host, Member self, Listener listener) {
         this.host = host;
         this.self = self;
+        this.confined = self.role() == Role.READER;
         this.listener = listener;
         this.incarnation = host.random().nextLong();
         this.queryLimiter = new QueryLimiter(host.scheduler());
     }
 
+    /** A reader answers no dial, so that no member can get a datagram from her or probe for her address. */
     public void listen() {
-        host.transport().listen(link -> addPeer(link, false));
+        if (self.role() != Role.READER) {
+            host.transport().listen(link -> {
+                if (isAdmissible(link)) {
+                    addPeer(link, false);
+                } else {
+                    link.close();
+                }
+            });
+        }
+    }
+
+    /**
+     * Whether this node exchanges datagrams with its own color only ({@code unlinkable}). A reader always does, and a
+     * volunteer does from {@link #confine} until it takes a ring position.
+     */
+    public boolean isConfined() {
+        return confined;
+    }
+
+    /** Closes all links but {@code retainedPeers}, which must have this node's color and verified addresses. */
+    public void confine(List<Peer> retainedPeers) {
+        confined = true;
+        peers.stream().filter(peer -> !retainedPeers.contains(peer)).toList().forEach(Peer::close);
+    }
+
+    /** Sets a reader's color. While it is {@code pending}, a seed of any color may answer her dial. */
+    public void setReaderColor(Color color, boolean pending) {
+        self = new Member(self.id(), self.role(), color);
+        colorPending = pending;
     }
 
     public Member getSelf() {
@@ -104,9 +139,11 @@ public final class PeerTable {
         return volunteersById.get(id);
     }
 
-    /** A random linked node that has a ring position, or null if there is none. */
-    public @Nullable Peer drawRingPeer() {
-        List<Peer> ringPeers = peers.stream().filter(Peer::isOnRing).toList();
+    /** A random linked node of {@code colors} that has a ring position, or null if there is none. */
+    public @Nullable Peer drawRingPeer(ColorSet colors) {
+        List<Peer> ringPeers = peers.stream()
+                .filter(peer -> peer.isOnRing() && colors.contains(peer.getColor()))
+                .toList();
         return ringPeers.isEmpty() ? null : ringPeers.get(host.random().nextInt(ringPeers.size()));
     }
 
@@ -151,6 +188,7 @@ public final class PeerTable {
 
     public void advertiseReachability(Reachability current) {
         reachability = current;
+        confined &= !isOnRing();
         peers.forEach(this::sendStatus);
     }
 
@@ -178,6 +216,11 @@ public final class PeerTable {
 
     /** Adds a dialed link. Calls back with the peer once its status is known, or with null if the link closes first. */
     void addOutboundLink(Link link, Consumer<@Nullable Peer> callback) {
+        if (!isAdmissible(link)) {
+            link.close();
+            callback.accept(null);
+            return;
+        }
         Peer peer = addPeer(link, true);
         if (peer.isClosed()) {
             callback.accept(null);
@@ -249,6 +292,11 @@ public final class PeerTable {
             updateUse(successor);
             listener.onPeerChanged(successor);
         }
+    }
+
+    private boolean isAdmissible(Link link) {
+        Member remote = link.getRemoteMember();
+        return !confined || (remote.role() != Role.READER && (colorPending || remote.color() == self.color()));
     }
 
     private Peer addPeer(Link link, boolean outbound) {

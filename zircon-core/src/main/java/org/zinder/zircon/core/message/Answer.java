@@ -5,12 +5,14 @@ import java.util.function.Function;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SignedContact;
 
 /** The body of a response. {@link FetchResult.RetryLater} is a valid answer to every query. */
 public sealed interface Answer
         permits FetchResult,
                 Answer.ReplicaCount,
                 Answer.Contacts,
+                Answer.SignedContacts,
                 Answer.TunnelOpened,
                 Answer.Outcome,
                 Answer.NetworkFull,
@@ -49,7 +51,10 @@ public sealed interface Answer
     /** The ring neighbors of the answering node. */
     record Contacts(List<Contact> contacts) implements Answer {}
 
-    /** Whether the target of an {@link Operation.OnNode} succeeded. */
+    /** The answering node and its ring neighbors, as far as they have the requested color. */
+    record SignedContacts(List<SignedContact> contacts) implements Answer {}
+
+    /** Whether the target of an {@link Operation.OnNode} has started it. */
     record Outcome(boolean success) implements Answer {}
 
     /** An insert failed because too few nodes in the key's neighborhood have space. One liar can give this answer. */

@@ -12,6 +12,7 @@ public sealed interface Message
                 Message.TunnelClose,
                 BulletinMessage,
                 PeerStatus,
+                ContactNotice,
                 StorageNotice {
 
     Unknown UNKNOWN = new Unknown();

@@ -2,6 +2,7 @@ package org.zinder.zircon.core.message;
 
 import java.net.InetSocketAddress;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
@@ -56,8 +57,16 @@ public sealed interface Operation {
     /** Asks {@code target} to open its NAT for a dial from {@code dialerAddress}. */
     record PunchHole(NodeId target, InetSocketAddress dialerAddress) implements OnNode {}
 
-    /** Asks {@code target} to test whether it can open a link to {@code subject}. */
+    /** Asks {@code target} to dial {@code subject}, which alone learns the result. */
     record DialBack(NodeId target, Contact subject) implements OnNode {}
+
+    /** Asks for the ring nodes of {@code color} around {@code location}. The answer is {@link Answer.SignedContacts}. */
+    record GuardLookup(long location, Color color) implements Operation {
+        @Override
+        public long getLocation() {
+            return location;
+        }
+    }
 
     /** Asks for the ring nodes around {@code location}. The answer is {@link Answer.Contacts}. */
     record Lookup(long location) implements Operation {

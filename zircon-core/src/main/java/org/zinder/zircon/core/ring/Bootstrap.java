@@ -2,10 +2,6 @@ package org.zinder.zircon.core.ring;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +17,7 @@ import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
@@ -28,11 +25,12 @@ import org.zinder.zircon.core.support.Backoff;
 
 /**
  * Finds the network through seeds and remembered peers, and merges rings that formed apart. It dials such a node and
- * looks up this node's own location through it: often while isolated or cut off, and seldom otherwise.
+ * looks up this node's own location through it: often while isolated or cut off, and seldom otherwise. A confined
+ * node uses {@link ConfinedBootstrap} instead.
  */
 final class Bootstrap {
-    private static final int MAX_REMEMBERED_COUNT = 32;
-    private static final int REMEMBERED_PER_ROUND = 4;
+
+    static final int REMEMBERED_PER_ROUND = 4;
 
     /** Each round that reaches no seed doubles the wait. If half of the seeds are down, one in 64 joins needs a third. */
     private static final int SEEDS_PER_ROUND = 3;
@@ -41,13 +39,13 @@ final class Bootstrap {
     private static final int ROUNDS_PER_SEED_CONTACT = 16;
 
     /** Seeds that are overloaded by joiners recover only if those back off. */
-    private static final Duration MAX_ISOLATED_INTERVAL = Duration.ofMinutes(1);
+    static final Duration MAX_ISOLATED_INTERVAL = Duration.ofMinutes(1);
 
     private static final Duration MAX_URGENT_INTERVAL = Duration.ofSeconds(8);
     private static final Duration MAX_ROUTINE_INTERVAL = Duration.ofMinutes(10);
 
     /** An entry link is held this long, which lets the node open links of its own. */
-    private static final Duration ENTRY_HOLD = Duration.ofSeconds(30);
+    static final Duration ENTRY_HOLD = Duration.ofSeconds(30);
 
     private final Host host;
     private final PeerTable peers;
@@ -60,7 +58,7 @@ final class Bootstrap {
     private final Backoff isolatedBackoff;
     private final Backoff urgentBackoff;
     private final Backoff routineBackoff;
-    private final Deque<Contact> remembered = new ArrayDeque<>(4);
+    private final KnownPeers remembered = new KnownPeers();
     private final Set<InetSocketAddress> dialedSeeds = new HashSet<>(4);
     private final Map<InetSocketAddress, Peer> linkedSeeds = new HashMap<>(4);
     private int nextSeedIndex;
@@ -96,15 +94,17 @@ final class Bootstrap {
 
     /** Keeps a lost neighbor, which may be on the other side of a partition. */
     void remember(Contact contact) {
-        remembered.removeIf(other -> other.id().equals(contact.id()));
-        remembered.addFirst(contact);
-        if (remembered.size() > MAX_REMEMBERED_COUNT) {
-            remembered.removeLast();
-        }
+        remembered.addContact(contact);
     }
 
     List<Contact> getRemembered() {
-        return List.copyOf(remembered);
+        return remembered.listContacts();
+    }
+
+    /** Resumes the rounds, which stop while this node is confined. */
+    void onReachabilityChanged() {
+        lookUpOwnLocation();
+        alarm.runWithin(MAX_URGENT_INTERVAL);
     }
 
     void onRingChanged() {
@@ -116,13 +116,16 @@ final class Bootstrap {
     }
 
     /** Looks up this node's location through a random ring peer, and offers the result to the ring links. */
-    void lookUpOwnLocation() {
-        if (peers.drawRingPeer() instanceof Peer peer) {
+    private void lookUpOwnLocation() {
+        if (peers.drawRingPeer(ColorSet.ALL) instanceof Peer peer) {
             lookUpOwnLocationThrough(peer);
         }
     }
 
     private void runRound() {
+        if (peers.isConfined()) {
+            return;
+        }
         long ringPeerCount = peers.getPeers().stream().filter(Peer::isOnRing).count();
         boolean isolated = ringPeerCount == 0;
         urgent = isolated
@@ -183,10 +186,7 @@ final class Bootstrap {
     }
 
     private void dialRemembered(int count) {
-        List<Contact> unlinked = new ArrayList<>(remembered);
-        unlinked.removeIf(contact -> peers.findPeer(contact.id()) != null);
-        Collections.shuffle(unlinked, host.random());
-        for (Contact contact : unlinked.subList(0, Math.min(count, unlinked.size()))) {
+        for (Contact contact : remembered.drawUnlinked(count, peers, host.random())) {
             dialer.connect(contact, peer -> {
                 if (peer != null) {
                     enterThrough(peer);
@@ -210,6 +210,7 @@ final class Bootstrap {
             router.routeThrough(
                     peer,
                     new Operation.Lookup(peers.getSelf().getLocation()),
+                    ColorSet.ALL,
                     answer -> contactConsumer.accept(Router.getContacts(answer)));
         }
     }

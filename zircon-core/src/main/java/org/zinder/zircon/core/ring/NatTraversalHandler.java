@@ -29,7 +29,7 @@ final class NatTraversalHandler {
     }
 
     void execute(Operation.OnNode operation, Consumer<Answer> callback) {
-        if (!operation.target().equals(peers.getSelf().id()) || !budget.tryAcquire()) {
+        if (!operation.target().equals(peers.getSelf().id()) || !peers.isOnRing() || !budget.tryAcquire()) {
             callback.accept(FetchResult.RETRY_LATER);
             return;
         }
@@ -42,12 +42,16 @@ final class NatTraversalHandler {
         }
     }
 
-    /** The answer does not depend on whether {@code subject} is linked, or any member could list this node's guards. */
+    /**
+     * The answer precedes the dial. Its result would tell any member whether this node is linked to {@code subject}, or is
+     * admitted by its NAT, and so is its guard.
+     */
     private void dialBack(Contact subject, Consumer<Answer> callback) {
         if (!dialer.hasDialBackBudget()) {
             callback.accept(FetchResult.RETRY_LATER);
         } else {
-            dialer.dial(subject.address(), peer -> callback.accept(new Answer.Outcome(peer != null)));
+            callback.accept(new Answer.Outcome(true));
+            dialer.dial(subject.address(), _ -> {});
         }
     }
 }

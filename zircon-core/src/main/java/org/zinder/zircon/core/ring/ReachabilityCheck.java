@@ -1,22 +1,19 @@
 package org.zinder.zircon.core.ring;
 
-import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
-import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Role;
-import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
 
@@ -37,10 +34,11 @@ final class ReachabilityCheck {
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
-    private final Router router;
+    private final TesterSelector testers;
     private final Runnable changeListener;
-    private final Consumer<Contact> ownContactListener;
+
     private final Alarm alarm;
+    private final Alarm testTimeout;
     private final Backoff backoff;
     private final Backoff joinBackoff;
 
@@ -53,28 +51,28 @@ final class ReachabilityCheck {
     private boolean addressChanged;
     private boolean running;
     private boolean started;
+    private boolean unreachable;
+    private @Nullable Test openTest;
 
-    ReachabilityCheck(
-            Host host,
-            PeerTable peers,
-            Dialer dialer,
-            Router router,
-            Runnable changeListener,
-            Consumer<Contact> ownContactListener) {
-        this.ownContactListener = ownContactListener;
+    /** A test succeeds when a link from {@code tester} arrives. */
+    private record Test(Contact tester, Reachability tested, InetSocketAddress ownAddress) {}
+
+    /** {@code changeListener} runs after each change of the reachability, and after each failed test off the ring. */
+    ReachabilityCheck(Host host, PeerTable peers, Dialer dialer, TesterSelector testers, Runnable changeListener) {
         this.dialer = dialer;
         this.host = host;
         this.peers = peers;
-        this.router = router;
+        this.testers = testers;
+        this.testTimeout = new Alarm(host.scheduler(), () -> finishTest(false));
         this.changeListener = changeListener;
         this.alarm = new Alarm(host.scheduler(), this::startRound);
         this.backoff = new Backoff(Duration.ofMillis(400), Duration.ofMinutes(1), host.random());
         this.joinBackoff = new Backoff(Duration.ofMillis(400), MAX_JOIN_RETRY_DELAY, host.random());
     }
 
-    /** Whether this node is a reader, or a volunteer that a test has found unreachable. */
-    boolean isKnownOffRing() {
-        return !peers.isOnRing() && (peers.getSelf().role() == Role.READER || verifiedAddress != null);
+    /** Whether this volunteer has stopped trying to join the ring, until a recheck succeeds. */
+    boolean isUnreachable() {
+        return unreachable;
     }
 
     void onPeerChanged(Peer peer) {
@@ -85,9 +83,14 @@ final class ReachabilityCheck {
             dialer.recordContact(peer.getContact().address());
             return;
         }
+        if (openTest != null
+                && !peer.isOutbound()
+                && peer.getMember().id().equals(openTest.tester().id())) {
+            finishTest(true);
+        }
         if (!started && !peer.isOutbound()) {
             // A link that arrives before any check shows that this node is a seed or is known to its former peers.
-            setReachability(Reachability.DIRECT);
+            setReachability(Reachability.DIRECT, false);
         }
         if (!started && peer.isOnRing()) {
             started = true;
@@ -98,13 +101,6 @@ final class ReachabilityCheck {
             backoff.reset();
             alarm.runWithin(backoff.nextDelay());
         }
-    }
-
-    /** A NAT admits an address that this node has sent to, which would look like no NAT at all. */
-    private boolean isStranger(Contact contact) {
-        return peers.findPeer(contact.id()) == null
-                && !dialer.hasRecentlyContacted(contact.address())
-                && !contact.id().equals(peers.getSelf().id());
     }
 
     private boolean hasOtherAddress(Peer peer) {
@@ -127,66 +123,66 @@ final class ReachabilityCheck {
     private void startRound() {
         if (!running) {
             running = true;
-            findTester(tester -> test(tester, nextTest));
+            testers.findTester(this::onTesterFound);
         }
     }
 
-    private void findTester(Consumer<Contact> callback) {
-        router.lookUp(host.random().nextLong(), contacts -> {
-            // A second user of an invite never passes the test, so this is its only chance to notice the first.
-            contacts.stream()
-                    .filter(contact -> contact.id().equals(peers.getSelf().id()))
-                    .forEach(ownContactListener);
-            List<Contact> unlinked = contacts.stream().filter(this::isStranger).toList();
-            if (!unlinked.isEmpty()) {
-                callback.accept(unlinked.get(host.random().nextInt(unlinked.size())));
-                return;
-            }
-            if (!contacts.isEmpty()
-                    && ++untestedRoundCount == MAX_UNTESTED_ROUNDS
-                    && !peers.isOnRing()
-                    && verifiedAddress == null) {
-                setReachability(Reachability.DIRECT);
-            }
-            finishInconclusiveRound();
-        });
-    }
-
-    private void test(Contact tester, Reachability tested) {
-        Contact own = peers.findOwnContact();
-        if (own == null) {
-            finishInconclusiveRound();
+    private void onTesterFound(TesterSelector.Result result) {
+        if (result instanceof TesterSelector.Tester tester && peers.findOwnContact() instanceof Contact own) {
+            startTest(tester, own);
             return;
         }
-        if (!hasSameAddressFamily(own, tester)) {
+        if (result == TesterSelector.Failure.NO_UNCONTACTED_NODE
+                && !peers.isOnRing()
+                && ++untestedRoundCount >= MAX_UNTESTED_ROUNDS) {
+            boolean untested = verifiedAddress == null;
+            setReachability(untested ? Reachability.DIRECT : Reachability.NONE, !untested);
+        }
+        finishInconclusiveRound();
+    }
+
+    private void startTest(TesterSelector.Tester tester, Contact own) {
+        if (!testers.hasOwnAddressFamily(tester.contact())) {
             // Dual-stack testers could dial this node, but its other ring neighbors could not.
             conclude(Reachability.NONE, own.address());
             return;
         }
-        if (tested == Reachability.HOLE_PUNCH) {
-            dialer.punchHole(tester.address());
+        if (nextTest == Reachability.HOLE_PUNCH) {
+            dialer.punchHole(tester.contact().address());
         }
-        router.route(new Operation.DialBack(tester.id(), own), answer -> {
-            if (tested == Reachability.DIRECT && dialer.hasRecentlyContacted(tester.address())) {
-                finishInconclusiveRound();
-            } else if (answer.equals(new Answer.Outcome(true))
-                    && peers.findPeer(tester.id()) instanceof Peer peer
-                    && !peer.isOutbound()) {
-                conclude(tested, own.address());
-            } else if (!answer.equals(new Answer.Outcome(false))) {
-                finishInconclusiveRound();
-            } else if (tested == Reachability.DIRECT) {
-                nextTest = Reachability.HOLE_PUNCH;
-                findTester(secondTester -> test(secondTester, Reachability.HOLE_PUNCH));
+        Test test = new Test(tester.contact(), nextTest, own.address());
+        openTest = test;
+        testers.requestDialBack(tester, own, answer -> {
+            if (!test.equals(openTest)) {
+                return;
+            }
+            if (answer.equals(new Answer.Outcome(true))) {
+                testTimeout.runWithin(
+                        Transport.DIAL_TIMEOUT.toNanos() + host.transport().getLagNanos());
             } else {
-                conclude(Reachability.NONE, own.address());
+                openTest = null;
+                finishInconclusiveRound();
             }
         });
     }
 
-    private static boolean hasSameAddressFamily(Contact first, Contact second) {
-        return first.address().getAddress() instanceof Inet4Address
-                == second.address().getAddress() instanceof Inet4Address;
+    private void finishTest(boolean linked) {
+        Test test = Objects.requireNonNull(openTest);
+        openTest = null;
+        testTimeout.cancel();
+        boolean contacted = test.tested() == Reachability.DIRECT
+                ? dialer.hasRecentlyContacted(test.tester().address())
+                : !linked && peers.findPeer(test.tester().id()) != null;
+        if (contacted) {
+            finishInconclusiveRound();
+        } else if (linked) {
+            conclude(test.tested(), test.ownAddress());
+        } else if (test.tested() == Reachability.DIRECT) {
+            nextTest = Reachability.HOLE_PUNCH;
+            testers.findTester(this::onTesterFound);
+        } else {
+            conclude(Reachability.NONE, test.ownAddress());
+        }
     }
 
     /** Loss, overload or a lying tester can only make a result worse, so two rounds must agree on a downgrade. */
@@ -195,13 +191,15 @@ final class ReachabilityCheck {
         boolean repeated = result == unconfirmedResult || (verified && result == peers.getReachability());
         boolean confirmed =
                 result == Reachability.DIRECT || (repeated && !host.transport().isOverloaded());
-        if (confirmed || !verified || !peers.isOnRing()) {
-            setReachability(result);
-        }
-        unconfirmedResult = confirmed ? null : result;
         verifiedAddress = address;
         addressChanged = false;
-        nextTest = Reachability.DIRECT;
+        if (confirmed || !verified || !peers.isOnRing()) {
+            // A node that leaves the ring has tunnels, so it cannot wait for a second round.
+            setReachability(result, result == Reachability.NONE && (repeated || unreachable || peers.isOnRing()));
+        }
+        unconfirmedResult = confirmed ? null : result;
+        // A joiner cannot read until the second round ends, and a direct dial cannot succeed where a hole punch fails.
+        nextTest = peers.isOnRing() || unreachable ? Reachability.DIRECT : Reachability.HOLE_PUNCH;
         Duration interval = result == Reachability.NONE ? UNREACHABLE_RECHECK_INTERVAL : RECHECK_INTERVAL;
         finishRound(confirmed ? Alarm.addJitter(interval, host.random()) : backoff.nextDelay());
     }
@@ -216,8 +214,9 @@ final class ReachabilityCheck {
         alarm.runWithin(nextRoundDelay);
     }
 
-    private void setReachability(Reachability reachability) {
-        if (reachability != peers.getReachability()) {
+    private void setReachability(Reachability reachability, boolean isUnreachable) {
+        unreachable = isUnreachable;
+        if (reachability != peers.getReachability() || reachability == Reachability.NONE) {
             peers.advertiseReachability(reachability);
             changeListener.run();
         }

@@ -1,57 +1,86 @@
 package org.zinder.zircon.core.ring;
 
-import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.routing.Router;
 
 /** Connects the parts of this package, and presents their state to the rest of the node. */
 public final class Ring implements RingView {
-    private static final int MAX_SAVED_PEER_COUNT = 32;
 
     private final PeerTable peers;
-    private final Runnable changeListener;
+    private final Listener listener;
     private final RingLinks ringLinks;
     private final NetworkSize networkSize;
     private final RoutingLinks routingLinks;
     private final Bootstrap bootstrap;
     private final ReachabilityCheck reachabilityCheck;
     private final NatTraversalHandler natTraversal;
+    private final ConfinedBootstrap confinedBootstrap;
+    private final OwnContact ownContact;
+    private final GuardDirectory guardDirectory;
 
-    /** {@code changeListener} runs after a change of anything that {@link RingView} shows. */
+    /** Receives the changes of this package's state. */
+    public interface Listener {
+        /** Anything that {@link RingView} shows has changed. */
+        void onRingChanged();
+
+        /** A volunteer has a result of its reachability test. If {@code unreachable}, it stays off the ring. */
+        void onReachabilityTested(boolean unreachable);
+
+        void onEntrySeedChanged();
+    }
+
     public Ring(
             Host host,
             PeerTable peers,
             Dialer dialer,
             Router router,
-            List<InetSocketAddress> seeds,
+            List<Seed> seeds,
             SizeHistory savedSizeHistory,
-            Runnable changeListener) {
+            Listener listener) {
         this.peers = peers;
-        this.changeListener = changeListener;
+        this.listener = listener;
         this.networkSize = new NetworkSize(host, peers, savedSizeHistory, this::notifyChanged);
         this.ringLinks = new RingLinks(host, peers, dialer, this::onNeighborsChanged, this::rememberLostNeighbor);
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
-        this.bootstrap =
-                new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, networkSize::isIntact);
-        this.reachabilityCheck = new ReachabilityCheck(
-                host, peers, dialer, router, this::onReachabilityChanged, ringLinks::checkOwnContact);
+        this.bootstrap = new Bootstrap(
+                host,
+                peers,
+                dialer,
+                router,
+                seeds.stream().map(Seed::address).toList(),
+                ringLinks::offerContacts,
+                networkSize::isIntact);
+        this.confinedBootstrap = new ConfinedBootstrap(host, peers, dialer, seeds, listener::onEntrySeedChanged);
+        this.ownContact = new OwnContact(host, peers);
+        this.guardDirectory = new GuardDirectory(host, peers, router, confinedBootstrap::rememberVerified);
+        TesterSelector testers =
+                new TesterSelector(host, peers, dialer, router, guardDirectory, ringLinks::checkOwnContact);
+        this.reachabilityCheck = new ReachabilityCheck(host, peers, dialer, testers, this::onReachabilityChanged);
         this.natTraversal = new NatTraversalHandler(host, peers, dialer);
     }
 
-    public void start(List<Contact> knownPeers) {
-        bootstrap.start(knownPeers);
+    public void start(StateStore.SavedState state) {
+        if (peers.isConfined()) {
+            confinedBootstrap.startAsReader(state);
+        } else {
+            bootstrap.start(state.knownPeers());
+        }
     }
 
     public void onPeerChanged(Peer peer) {
@@ -59,6 +88,28 @@ public final class Ring implements RingView {
         ringLinks.onPeerChanged(peer);
         routingLinks.onPeerChanged(peer);
         networkSize.onPeerChanged(peer);
+        confinedBootstrap.onPeerChanged(peer);
+        ownContact.onPeerChanged(peer);
+    }
+
+    public void onContactNotice(Peer peer) {
+        ownContact.onPeerChanged(peer);
+    }
+
+    public void advertiseGuardLoad(int guardLoad) {
+        ownContact.setGuardLoad(guardLoad);
+    }
+
+    public GuardDirectory getGuardDirectory() {
+        return guardDirectory;
+    }
+
+    public Answer.SignedContacts listGuardCandidates(Color color) {
+        return guardDirectory.listCandidates(color, ringLinks.getNeighbors(), ownContact.getNotice());
+    }
+
+    public @Nullable Seed getEntrySeed() {
+        return confinedBootstrap.getEntrySeed();
     }
 
     /** The ring neighbors and this node. */
@@ -72,24 +123,15 @@ public final class Ring implements RingView {
 
     /** Nodes to join through after a restart. They are chosen for routing, never for a request. */
     public List<Contact> listKnownPeers() {
+        if (peers.isConfined()) {
+            return confinedBootstrap.listVerified();
+        }
         Stream<Contact> routable = peers.getRoutingTable().getPeers().stream().map(Peer::getContact);
         return Stream.concat(routable, bootstrap.getRemembered().stream())
                 .filter(contact -> !contact.needsHolePunch())
                 .distinct()
-                .limit(MAX_SAVED_PEER_COUNT)
+                .limit(KnownPeers.MAX_COUNT)
                 .toList();
-    }
-
-    /** Remembers nodes from a lookup. A node off the ring has no routing links to save instead. */
-    public void rememberContacts(List<Contact> contacts) {
-        if (!peers.isOnRing()) {
-            contacts.stream().filter(contact -> !contact.needsHolePunch()).forEach(bootstrap::remember);
-        }
-    }
-
-    /** Whether this node stays off the ring, as opposed to being on it or still testing its reachability. */
-    public boolean isKnownOffRing() {
-        return reachabilityCheck.isKnownOffRing();
     }
 
     public SizeHistory getSizeHistory() {
@@ -132,7 +174,8 @@ public final class Ring implements RingView {
 
     private void onReachabilityChanged() {
         ringLinks.onReachabilityChanged();
-        bootstrap.lookUpOwnLocation();
+        bootstrap.onReachabilityChanged();
+        listener.onReachabilityTested(reachabilityCheck.isUnreachable());
     }
 
     private void onNeighborsChanged() {
@@ -143,6 +186,6 @@ public final class Ring implements RingView {
     private void notifyChanged() {
         routingLinks.onRingChanged();
         bootstrap.onRingChanged();
-        changeListener.run();
+        listener.onRingChanged();
     }
 }

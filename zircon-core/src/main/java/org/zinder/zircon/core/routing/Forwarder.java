@@ -83,6 +83,7 @@ final class Forwarder {
             case Operation.Insert _ -> answer instanceof Answer.ReplicaCount || answer instanceof Answer.NetworkFull;
             case Operation.CountReplicas _ -> answer instanceof Answer.ReplicaCount;
             case Operation.Lookup _ -> answer instanceof Answer.Contacts;
+            case Operation.GuardLookup _ -> answer instanceof Answer.SignedContacts;
             case Operation.OnNode _ -> answer instanceof Answer.Outcome;
         };
     }

@@ -86,19 +86,22 @@ public final class Router {
     }
 
     /** Routes a maintenance operation of this node. A node without routing links uses any link to a ring node. */
-    public void route(Operation operation, Consumer<Answer> callback) {
-        Query.Route route = createRoute(operation, ColorSet.ALL);
-        forwarder.forward(route, Long.MAX_VALUE, deadEnd -> routeThroughAnyPeer(operation, deadEnd), callback);
+    public void route(Operation operation, ColorSet allowedColors, Consumer<Answer> callback) {
+        forwarder.forward(
+                createRoute(operation, allowedColors),
+                Long.MAX_VALUE,
+                deadEnd -> routeThroughAnyPeer(operation, allowedColors, deadEnd),
+                callback);
     }
 
     /** Routes a maintenance operation with {@code firstHop} as its first hop. The answer's type is not checked. */
-    public void routeThrough(Peer firstHop, Operation operation, Consumer<Answer> callback) {
-        firstHop.request(createRoute(operation, ColorSet.ALL), TrafficClass.CONTROL, LOOKUP_TIMEOUT, callback);
+    public void routeThrough(Peer firstHop, Operation operation, ColorSet allowedColors, Consumer<Answer> callback) {
+        firstHop.request(createRoute(operation, allowedColors), TrafficClass.CONTROL, LOOKUP_TIMEOUT, callback);
     }
 
     /** Calls back with the ring nodes around {@code location}, or with an empty list if the lookup fails. */
     public void lookUp(long location, Consumer<List<Contact>> callback) {
-        route(new Operation.Lookup(location), answer -> callback.accept(getContacts(answer)));
+        route(new Operation.Lookup(location), ColorSet.ALL, answer -> callback.accept(getContacts(answer)));
     }
 
     /** The contacts in {@code answer}, or an empty list for any other answer. */
@@ -180,9 +183,9 @@ public final class Router {
                 callback);
     }
 
-    private void routeThroughAnyPeer(Operation operation, Consumer<Answer> callback) {
-        if (peers.drawRingPeer() instanceof Peer peer) {
-            routeThrough(peer, operation, callback);
+    private void routeThroughAnyPeer(Operation operation, ColorSet allowedColors, Consumer<Answer> callback) {
+        if (peers.drawRingPeer(allowedColors) instanceof Peer peer) {
+            routeThrough(peer, operation, allowedColors, callback);
         } else {
             host.scheduler().schedule(0, () -> refuse(callback));
         }

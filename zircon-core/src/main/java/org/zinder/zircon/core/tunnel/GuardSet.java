@@ -2,202 +2,335 @@ package org.zinder.zircon.core.tunnel;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
-import org.zinder.zircon.core.message.PeerStatus.Interest;
-import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
-import org.zinder.zircon.core.ring.ContactSampler;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
 
 /**
- * The few nodes of this node's color to which it hands tunnels. Each is drawn from a lookup of its own at a random
- * location, so guards say nothing about this node's position. A guard is replaced only when it no longer answers.
+ * The few nodes of this node's color to which it hands tunnels: the first reachable ones of a bounded, ordered sample.
+ * Every new guard is another chance of a colluding one. So the sample grows only while too few of its entries answer,
+ * and an earlier entry that returns displaces a later one. See {@code journal/guard-sample.md}.
  */
 final class GuardSet {
     static final int TARGET_COUNT = 6;
+    static final int MAX_SAMPLE_SIZE = 24;
 
-    /** A guard that fails this many dials in a row is replaced, as soon as another node answers. */
-    private static final int MAX_DIAL_FAILURES = 2;
+    /** While this many guards answer, a full sample drops only an entry with {@link #EXPIRED_FAILURE_COUNT}. */
+    static final int SUFFICIENT_COUNT = 4;
+
+    /** About two days of this node's uptime. */
+    private static final int EXPIRED_FAILURE_COUNT = 96;
+
+    /** A confined node asks its entry node for this many guards, and those for the others. */
+    private static final int MAX_DRAWS_WITHOUT_GUARD = TARGET_COUNT / 2;
+
+    /** While guards are missing, no entry's last dial is older than this. */
+    private static final Duration MAX_RETRY_DELAY_WHILE_INCOMPLETE = Duration.ofSeconds(30);
+
+    private static final Duration NO_MAX_RETRY_DELAY = Duration.ofDays(1);
+
+    /** A dial takes two round trips. After these and the slack, later entries are dialed beside it. */
+    private static final int LATE_ROUND_TRIPS = 3;
+
+    private static final long LATE_SLACK_NANOS = 300_000_000;
+
+    /** A reader's command may end before a dial times out, so she counts a dial as failed this long after it is late. */
+    private static final long READER_FAILURE_SLACK_NANOS = 1_000_000_000;
 
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
-    private final Directory directory;
+    private final GuardSource source;
     private final Runnable changeListener;
     private final Alarm alarm;
-    private final List<Slot> slots = new ArrayList<>();
+    private final Backoff drawBackoff;
+    private final List<SampledGuard> sample = new ArrayList<>();
+    private List<Peer> linked = List.of();
+    private boolean started;
+    private int openDrawCount;
+    private long drawAtNanos;
+    private boolean lastDrawFailed;
 
-    private static final class Slot {
-        @Nullable
-        Contact contact;
+    /** Whether any ring node is linked. Otherwise a failed dial says nothing about the guard. */
+    private boolean online;
 
-        @Nullable
-        Peer peer;
+    private long onlineSinceNanos;
 
-        /** With one backoff for all slots, each round of failures would double the delay six times. */
-        final Backoff backoff;
-
-        int failureCount;
-        boolean busy;
-
-        Slot(RandomGenerator random) {
-            this.backoff = new Backoff(Duration.ofMillis(250), Duration.ofMinutes(1), random);
-        }
-    }
-
-    GuardSet(Host host, PeerTable peers, Dialer dialer, Directory directory, Runnable changeListener) {
+    /** {@code changeListener} runs after a change of the linked guards or of the sample's members. */
+    GuardSet(Host host, PeerTable peers, Dialer dialer, GuardSource source, Runnable changeListener) {
         this.host = host;
         this.peers = peers;
         this.dialer = dialer;
-        this.directory = directory;
+        this.source = source;
         this.changeListener = changeListener;
-        this.alarm = new Alarm(host.scheduler(), this::fillSlots);
+        this.alarm = new Alarm(host.scheduler(), this::maintainGuards);
+        this.drawBackoff = new Backoff(Duration.ofMillis(250), Duration.ofMinutes(1), host.random());
+        this.drawAtNanos = host.scheduler().getNanoTime();
     }
 
     /** Guards of another color were saved under another invite. They could see this node's keys ({@code unlinkable}). */
-    void start(List<Contact> saved) {
-        List<Contact> ofOwnColor = saved.stream()
-                .filter(contact -> contact.color() == peers.getSelf().color())
+    void loadSample(List<StateStore.SavedGuard> saved) {
+        saved.stream()
+                .filter(guard -> guard.contact().color() == peers.getSelf().color())
+                .limit(MAX_SAMPLE_SIZE)
+                .forEach(guard -> sample.add(new SampledGuard(host, guard.contact(), guard.failureCount())));
+    }
+
+    void start() {
+        started = true;
+        retrySoon();
+    }
+
+    List<StateStore.SavedGuard> listSample() {
+        return sample.stream()
+                .map(guard -> new StateStore.SavedGuard(guard.getContact(), guard.getFailureCount()))
                 .toList();
-        for (int index = 0; index < TARGET_COUNT; index++) {
-            Slot slot = new Slot(host.random());
-            slot.contact = index < ofOwnColor.size() ? ofOwnColor.get(index) : null;
-            slots.add(slot);
-        }
-        fillSlots();
     }
 
-    List<Contact> listContacts() {
-        return slots.stream().map(slot -> slot.contact).filter(Objects::nonNull).toList();
-    }
-
+    /** At most {@link #TARGET_COUNT} peers. */
     List<Peer> listLinked() {
-        return slots.stream().map(slot -> slot.peer).filter(Objects::nonNull).toList();
+        return linked;
     }
 
     void onPeerChanged(Peer peer) {
-        boolean anyLinked = false;
-        for (Slot slot : slots) {
-            if (slot.peer == peer && !peer.isOnRing()) {
-                unlink(slot);
-                slot.backoff.reset();
-                alarm.runWithin(0);
+        if (peer.isOnRing() && !online) {
+            online = true;
+            onlineSinceNanos = host.scheduler().getNanoTime();
+            sample.forEach(SampledGuard::resetBackoff);
+            retrySoon();
+        } else if (!peer.isOnRing()) {
+            online = peers.getPeers().stream().anyMatch(Peer::isOnRing);
+            if (linked.contains(peer)) {
+                updateLinked();
             }
-            anyLinked |= slot.peer != null;
         }
-        if (!anyLinked && peer.isOnRing()) {
-            slots.forEach(slot -> slot.backoff.reset());
+    }
+
+    /** Draws the missing guards soon, because new candidates may exist. */
+    void retrySoon() {
+        drawBackoff.reset();
+        if (linked.size() < TARGET_COUNT) {
+            drawAtNanos = Math.min(
+                    drawAtNanos,
+                    host.scheduler().getNanoTime() + drawBackoff.nextDelay().toNanos());
             alarm.runWithin(0);
         }
     }
 
-    /** Fills empty slots soon, because new candidates may exist. */
-    void retrySoon() {
-        for (Slot slot : slots) {
-            if (slot.peer == null) {
-                slot.backoff.reset();
-                alarm.runWithin(slot.backoff.nextDelay());
-            }
-        }
-    }
-
-    /** Draws each guard again with {@code probability}. */
+    /** Draws each linked guard again with {@code probability}, and drops each other entry with it. */
     void redraw(double probability) {
-        for (Slot slot : slots) {
-            if (!slot.busy && host.random().nextDouble() < probability) {
-                drawGuard(slot);
-            }
-        }
-    }
-
-    private void fillSlots() {
-        for (Slot slot : slots) {
-            if (slot.peer != null || slot.busy) {
+        for (SampledGuard guard : List.copyOf(sample)) {
+            if (host.random().nextDouble() >= probability) {
                 continue;
             }
-            boolean online = peers.getPeers().stream().anyMatch(Peer::isOnRing);
-            if (slot.contact instanceof Contact contact && (slot.failureCount < MAX_DIAL_FAILURES || !online)) {
-                // A failure while this node is offline says nothing about the guard.
-                slot.failureCount = online ? slot.failureCount + 1 : 0;
-                connect(slot, contact);
-            } else if (online) {
-                drawGuard(slot);
-            }
-        }
-    }
-
-    private void drawGuard(Slot slot) {
-        slot.busy = true;
-        directory.sampleContacts(contacts -> {
-            Contact drawn =
-                    selectGuard(contacts, contact -> dialer.isDialable(contact) && !isOtherGuard(slot, contact));
-            if (drawn == null) {
-                finishAttempt(slot);
+            if (guard.getPeer() == null) {
+                sample.remove(guard);
             } else {
-                connect(slot, drawn);
+                source.drawGuard(
+                        null,
+                        contact -> contact.id().equals(guard.getContact().id()) || isDrawable(contact),
+                        drawn -> replaceGuard(guard, drawn));
             }
+        }
+        alarm.runWithin(0);
+    }
+
+    private void maintainGuards() {
+        if (!started) {
+            return;
+        }
+        int expectedCount = dialPreferredGuards(NO_MAX_RETRY_DELAY);
+        if (expectedCount >= TARGET_COUNT) {
+            return;
+        }
+        var _ = dialPreferredGuards(MAX_RETRY_DELAY_WHILE_INCOMPLETE);
+        if (online) {
+            int undecidedCount = 0;
+            for (SampledGuard guard : sample) {
+                if (guard.isDialing() && isUndecided(guard)) {
+                    undecidedCount++;
+                } else if (guard.isDialing()) {
+                    guard.countFailure();
+                }
+            }
+            drawGuards((peers.isConfined() && linked.isEmpty() ? MAX_DRAWS_WITHOUT_GUARD : TARGET_COUNT)
+                    - linked.size()
+                    - undecidedCount);
+        }
+    }
+
+    /** Dials the entries in order until enough are linked or expected to answer, and returns the number of those. */
+    private int dialPreferredGuards(Duration maxRetryDelay) {
+        int expectedCount = 0;
+        for (int index = 0; index < sample.size() && expectedCount < TARGET_COUNT; index++) {
+            SampledGuard guard = sample.get(index);
+            if (guard.getPeer() == null
+                    && !guard.isDialing()
+                    && !scheduleIfPending(guard.getRetryWaitNanos(maxRetryDelay))) {
+                dialGuard(guard);
+            }
+            if (guard.getPeer() != null
+                    || (guard.isDialing()
+                            && guard.getFailureCount() == 0
+                            && scheduleIfPending(getNanosUntilLate(guard)))) {
+                expectedCount++;
+            }
+        }
+        return expectedCount;
+    }
+
+    private boolean isUndecided(SampledGuard guard) {
+        return peers.getSelf().role() != Role.READER
+                || guard.getContact().needsHolePunch()
+                || scheduleIfPending(getNanosUntilLate(guard) + READER_FAILURE_SLACK_NANOS);
+    }
+
+    /** The time counts from the first link at the earliest, because a process that has just started is slow. */
+    private long getNanosUntilLate(SampledGuard guard) {
+        long roundTripNanos = peers.getPeers().stream()
+                .limit(TARGET_COUNT)
+                .mapToLong(Peer::getRoundTripNanos)
+                .max()
+                .orElse(LATE_SLACK_NANOS);
+        long startNanos = online ? Math.max(guard.getDialedAtNanos(), onlineSinceNanos) : guard.getDialedAtNanos();
+        return startNanos
+                + LATE_ROUND_TRIPS * roundTripNanos
+                + LATE_SLACK_NANOS
+                - host.scheduler().getNanoTime();
+    }
+
+    /** Returns whether {@code waitNanos} is positive, in which case the guards are maintained again after it. */
+    private boolean scheduleIfPending(long waitNanos) {
+        if (waitNanos > 0) {
+            alarm.runWithin(waitNanos);
+        }
+        return waitNanos > 0;
+    }
+
+    private void dialGuard(SampledGuard guard) {
+        boolean wasOnline = online;
+        guard.onDialStarted();
+        dialer.connectVerified(guard.getContact(), peer -> {
+            boolean usable = peer != null && peer.isOnRing() && sample.contains(guard);
+            guard.onDialEnded(usable ? peer : null);
+            if (usable) {
+                updateLinked();
+            } else if (online && wasOnline) {
+                guard.countFailure();
+            } else if (online) {
+                guard.resetBackoff();
+            }
+            alarm.runWithin(0);
         });
     }
 
-    /**
-     * A volunteer draws uniformly, whatever the uplink or NAT. Both are public, so a node that they kept from being
-     * anyone's guard would be known to own every tunnel that it opens ({@code deniable}). A reader relays nothing in
-     * any case, and draws fast nodes that it can reach from behind any NAT.
-     */
-    private @Nullable Contact selectGuard(List<Contact> contacts, Predicate<Contact> filter) {
-        Color color = peers.getSelf().color();
-        if (peers.getSelf().role() == Role.READER) {
-            return ContactSampler.drawRelay(contacts, color, filter, host.random());
-        }
-        List<Contact> candidates = contacts.stream()
-                .filter(contact -> contact.color() == color)
-                .filter(filter)
-                .toList();
-        return candidates.isEmpty() ? null : candidates.get(host.random().nextInt(candidates.size()));
-    }
-
-    private void connect(Slot slot, Contact contact) {
-        slot.busy = true;
-        dialer.connect(contact, peer -> {
-            if (peer != null && peer.isOnRing() && !isOtherGuard(slot, contact)) {
-                peer.hold(Interest.PRIVATE);
-                unlink(slot);
-                slot.contact = peer.getContact();
-                slot.peer = peer;
-                slot.failureCount = 0;
-                changeListener.run();
+    private void updateLinked() {
+        List<Peer> current = new ArrayList<>(TARGET_COUNT);
+        for (SampledGuard guard : sample) {
+            if (guard.getPeer() instanceof Peer peer && peer.isOnRing() && current.size() < TARGET_COUNT) {
+                current.add(peer);
+            } else {
+                guard.unlink();
             }
-            finishAttempt(slot);
+        }
+        linked = List.copyOf(current);
+        alarm.runWithin(0);
+        changeListener.run();
+    }
+
+    private void drawGuards(int missingCount) {
+        long capacity = MAX_SAMPLE_SIZE
+                - sample.size()
+                + sample.stream().filter(this::isDroppable).count();
+        while (openDrawCount < Math.min(missingCount, capacity)
+                && !scheduleIfPending(drawAtNanos - host.scheduler().getNanoTime())) {
+            openDrawCount++;
+            source.drawGuard(selectFirstHop(), this::isDrawable, this::onDrawn);
+        }
+    }
+
+    /** After a failed draw any peer is asked, since the only guard may be the one that withholds candidates. */
+    private @Nullable Peer selectFirstHop() {
+        return !peers.isConfined() || linked.isEmpty() || lastDrawFailed
+                ? null
+                : linked.get(host.random().nextInt(linked.size()));
+    }
+
+    /** A sampled node that has no link and a new address is drawn again, and keeps its rank. */
+    private boolean isDrawable(Contact contact) {
+        return dialer.isDialable(contact)
+                && findEntry(contact.id())
+                        .map(guard -> guard.getPeer() == null
+                                && !guard.getContact().address().equals(contact.address()))
+                        .orElse(true);
+    }
+
+    private boolean isDroppable(SampledGuard guard) {
+        return guard.getFailureCount() >= (linked.size() < SUFFICIENT_COUNT ? 1 : EXPIRED_FAILURE_COUNT);
+    }
+
+    private Optional<SampledGuard> findEntry(NodeId id) {
+        return sample.stream()
+                .filter(guard -> guard.getContact().id().equals(id))
+                .findAny();
+    }
+
+    private void onDrawn(@Nullable Contact drawn) {
+        openDrawCount--;
+        lastDrawFailed = drawn == null;
+        long nowNanos = host.scheduler().getNanoTime();
+        if (drawn == null && drawAtNanos <= nowNanos) {
+            drawAtNanos = nowNanos + drawBackoff.nextDelay().toNanos();
+        } else if (drawn != null && linked.size() < TARGET_COUNT) {
+            addEntry(new SampledGuard(host, drawn, 0));
+        }
+        alarm.runWithin(0);
+    }
+
+    private void addEntry(SampledGuard added) {
+        if (findEntry(added.getContact().id()).orElse(null) instanceof SampledGuard moved) {
+            sample.set(sample.indexOf(moved), added);
+        } else {
+            if (sample.size() == MAX_SAMPLE_SIZE) {
+                sample.reversed().stream()
+                        .filter(this::isDroppable)
+                        .max(Comparator.comparingInt(SampledGuard::getFailureCount))
+                        .ifPresent(sample::remove);
+            }
+            if (sample.size() < MAX_SAMPLE_SIZE) {
+                sample.add(added);
+            }
+        }
+        changeListener.run();
+    }
+
+    /** The old guard stays in use until the new one is linked. */
+    private void replaceGuard(SampledGuard replaced, @Nullable Contact drawn) {
+        if (drawn == null) {
+            return;
+        }
+        dialer.connectVerified(drawn, peer -> {
+            if (peer != null
+                    && peer.isOnRing()
+                    && sample.contains(replaced)
+                    && findEntry(drawn.id()).isEmpty()) {
+                SampledGuard replacement = new SampledGuard(host, drawn, 0);
+                replacement.onDialEnded(peer);
+                sample.set(sample.indexOf(replaced), replacement);
+                replaced.unlink();
+                updateLinked();
+            }
         });
-    }
-
-    private void finishAttempt(Slot slot) {
-        slot.busy = false;
-        if (slot.peer == null) {
-            alarm.runWithin(slot.backoff.nextDelay());
-        }
-    }
-
-    private boolean isOtherGuard(Slot own, Contact contact) {
-        return slots.stream()
-                .anyMatch(slot ->
-                        slot != own && slot.contact != null && slot.contact.id().equals(contact.id()));
-    }
-
-    private static void unlink(Slot slot) {
-        if (slot.peer != null) {
-            slot.peer.release(Interest.PRIVATE);
-            slot.peer = null;
-        }
     }
 }

@@ -70,6 +70,14 @@ final class SegmentTable {
                 .count();
     }
 
+    int countInboundPeers(Predicate<Peer> filter) {
+        return (int) segments.keySet().stream()
+                .filter(key -> !key.towardExit() && filter.test(key.peer()))
+                .map(key -> key.peer().getMember().id())
+                .distinct()
+                .count();
+    }
+
     boolean hasInboundSegment(Peer peer, int tunnelId) {
         return segments.containsKey(new Segment.Key(peer, tunnelId, false));
     }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
@@ -16,9 +17,9 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.Query.TunnelPosition;
 import org.zinder.zircon.core.model.Color;
-import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.ring.GuardDirectory;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
 
@@ -42,39 +43,62 @@ public final class Tunnels {
     private final SegmentTable segmentTable = new SegmentTable();
     private final GuardSet guards;
     private final SpareLinks spares;
+    private final GuardLoad guardLoad;
     private final Relay.Context relayContext;
     private final TunnelAdmission admission;
     private final Alarm settledAlarm;
     private int sizeAtLastDraw;
     private int lastNeighborCount;
+    private boolean unreachable;
 
-    /** Receives events that call for new tunnels. */
+    /** Receives the changes of this package's state. */
     public interface Listener {
         void onGuardsChanged();
 
         /** The existing tunnels were drawn from a much smaller network. */
         void onNetworkGrown();
+
+        void onGuardLoadChanged(int guardLoad);
     }
 
-    public Tunnels(Host host, PeerTable peers, Dialer dialer, Router router, Directory directory, Listener listener) {
+    public Tunnels(
+            Host host,
+            PeerTable peers,
+            Dialer dialer,
+            Router router,
+            Directory directory,
+            GuardDirectory guardDirectory,
+            Listener listener) {
         this.host = host;
         this.peers = peers;
         this.router = router;
         this.listener = listener;
-        this.guards = new GuardSet(host, peers, dialer, directory, listener::onGuardsChanged);
+        this.guards = new GuardSet(
+                host, peers, dialer, new GuardSampler(host.random(), peers, guardDirectory), this::onGuardsChanged);
+        this.guardLoad = new GuardLoad(host.scheduler(), this::countGuardClients, listener::onGuardLoadChanged);
         this.spares = new SpareLinks(host, peers, dialer, directory);
         this.relayContext = new Relay.Context(host, peers.getSelf().color(), segmentTable, guards, spares);
         this.admission = new TunnelAdmission(host.scheduler(), segmentTable, dialer);
         this.settledAlarm = new Alarm(host.scheduler(), this::redrawAllGuards);
     }
 
-    public void start(List<Contact> savedGuards, int savedSizePeak) {
+    public void start(List<StateStore.SavedGuard> savedGuards, int savedSizePeak) {
         sizeAtLastDraw = savedSizePeak;
-        guards.start(savedGuards);
+        guards.loadSample(savedGuards);
+        if (peers.isConfined()) {
+            guards.start();
+        }
     }
 
-    public List<Contact> listGuardContacts() {
-        return guards.listContacts();
+    /** A volunteer's guards wait for this, because the result decides how they are drawn. */
+    public void onReachabilityTested(boolean isUnreachable) {
+        unreachable = isUnreachable;
+        guards.start();
+        onGuardsChanged();
+    }
+
+    public List<StateStore.SavedGuard> listGuardSample() {
+        return guards.listSample();
     }
 
     /** A new reader takes the color of her first seed. It does not change once a tunnel exists. */
@@ -82,8 +106,9 @@ public final class Tunnels {
         return peers.getSelf().color();
     }
 
+    /** Empty while a volunteer has links to other colors and no ring position, so that it cannot fetch yet. */
     public List<Peer> listLinkedGuards() {
-        return guards.listLinked();
+        return peers.isOnRing() || peers.isConfined() ? guards.listLinked() : List.of();
     }
 
     /** Calls back once, never inside this call, with a tunnel through {@code guard} or with null. */
@@ -109,7 +134,8 @@ public final class Tunnels {
             spares.retrySoon();
         }
         lastNeighborCount = neighborCount;
-        if (sizeAtLastDraw == 0) {
+        // The few peers of a node off the ring could fake the growth.
+        if (sizeAtLastDraw == 0 || !peers.isOnRing()) {
             sizeAtLastDraw = sizePeak;
         } else if (sizePeak >= REDRAW_GROWTH * sizeAtLastDraw) {
             guards.redraw(1 - (double) sizeAtLastDraw / sizePeak);
@@ -129,6 +155,9 @@ public final class Tunnels {
         } else if (segmentTable.claimOffer(query.handshakeOffer())) {
             sender.send(new Message.Accepted(tunnelId), TrafficClass.CONTROL);
             new Relay(relayContext, sender, tunnelId, query).extendTunnel();
+            if (query.position() == TunnelPosition.STEM) {
+                guardLoad.onStemOpened();
+            }
         } else {
             refuse(sender, tunnelId);
         }
@@ -140,6 +169,19 @@ public final class Tunnels {
 
     public void handleClose(Peer sender, Message.TunnelClose close) {
         segmentTable.handleClose(sender, close);
+    }
+
+    /** An unreachable volunteer needs its links to other colors until it has a guard. */
+    private void onGuardsChanged() {
+        if (unreachable && !peers.isConfined() && !guards.listLinked().isEmpty()) {
+            peers.confine(guards.listLinked());
+        }
+        listener.onGuardsChanged();
+    }
+
+    private int countGuardClients() {
+        return segmentTable.countInboundPeers(
+                peer -> peer.getColor() == getOwnColor() && peer.getMember().role() != Role.READER);
     }
 
     /** A class of nodes that few others have as guards would be known to own its tunnels ({@code deniable}). */

@@ -8,6 +8,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.model.SignedContact;
 
 /** The format of answers. */
 final class AnswerCodec {
@@ -20,6 +21,7 @@ final class AnswerCodec {
     private static final int STORAGE_ANSWER = 7;
     private static final int OUTCOME = 8;
     private static final int FOUND_SIGNED = 20;
+    private static final int SIGNED_CONTACTS = 13;
     private static final int NETWORK_FULL = 10;
 
     /** A node lists its 32 ring neighbors and itself. */
@@ -41,6 +43,8 @@ final class AnswerCodec {
             }
             case Answer.Contacts(List<Contact> contacts) ->
                 writer.writeByte(CONTACTS).writeList(contacts, WireWriter::writeContact);
+            case Answer.SignedContacts(List<SignedContact> contacts) ->
+                writer.writeByte(SIGNED_CONTACTS).writeList(contacts, ContactCodec::writeSignedContact);
             case Answer.TunnelOpened(Opaque handshakeAnswer) ->
                 writer.writeByte(TUNNEL_OPENED).writeOpaque(handshakeAnswer);
             case Answer.NetworkFull() -> writer.writeByte(NETWORK_FULL);
@@ -59,6 +63,9 @@ final class AnswerCodec {
             case RETRY_LATER -> FetchResult.RETRY_LATER;
             case REPLICA_COUNT -> Answer.ReplicaCount.of(_ -> reader.readByte());
             case CONTACTS -> new Answer.Contacts(reader.readList(MAX_CONTACT_COUNT, WireReader::readContact));
+            case SIGNED_CONTACTS ->
+                new Answer.SignedContacts(
+                        reader.readList(ContactCodec.MAX_SIGNED_CONTACT_COUNT, ContactCodec::readSignedContact));
             case TUNNEL_OPENED -> new Answer.TunnelOpened(reader.readOpaque());
             case NETWORK_FULL -> new Answer.NetworkFull();
             case OUTCOME -> new Answer.Outcome(reader.readBoolean());

@@ -3,6 +3,7 @@ package org.zinder.zircon.core.wire;
 import java.nio.ByteBuffer;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.BulletinMessage;
+import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
@@ -22,6 +23,7 @@ public final class MessageCodec {
     private static final int TUNNEL_FRAME = 4;
     private static final int TUNNEL_CLOSE = 5;
     private static final int PEER_STATUS = 6;
+    private static final int CONTACT_NOTICE = 16;
     private static final int STORAGE_NOTICE = 7;
     private static final int BULLETIN_GET = 12;
     private static final int BULLETIN_COPY = 13;
@@ -64,6 +66,7 @@ public final class MessageCodec {
                         .writeInt(tunnelId)
                         .writeBoolean(towardExit)
                         .writeOpaque(sealed);
+            case ContactNotice notice -> ContactCodec.writeNotice(writer.writeByte(CONTACT_NOTICE), notice);
             case Message.TunnelClose(int tunnelId, boolean towardExit) ->
                 writer.writeByte(TUNNEL_CLOSE).writeInt(tunnelId).writeBoolean(towardExit);
             case PeerStatus status ->
@@ -95,6 +98,7 @@ public final class MessageCodec {
                 new Message.Response(
                         reader.readInt(), reader.readOrElse(AnswerCodec::readAnswer, FetchResult.RETRY_LATER));
             case TUNNEL_FRAME -> new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaque());
+            case CONTACT_NOTICE -> ContactCodec.readNotice(reader);
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
             case PEER_STATUS ->
                 new PeerStatus(

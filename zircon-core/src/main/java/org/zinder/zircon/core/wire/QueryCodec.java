@@ -4,6 +4,7 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
@@ -21,6 +22,7 @@ final class QueryCodec {
     private static final int LOOKUP = 4;
     private static final int PUNCH_HOLE = 5;
     private static final int DIAL_BACK = 6;
+    private static final int GUARD_LOOKUP = 13;
 
     private QueryCodec() {}
 
@@ -67,6 +69,8 @@ final class QueryCodec {
                 writer.writeByte(PUNCH_HOLE).writeNodeId(punch.target()).writeAddress(punch.dialerAddress());
             case Operation.DialBack dial ->
                 writer.writeByte(DIAL_BACK).writeNodeId(dial.target()).writeContact(dial.subject());
+            case Operation.GuardLookup(long location, Color color) ->
+                writer.writeByte(GUARD_LOOKUP).writeLong(location).writeEnum(color);
             case Operation.Lookup(long location) -> writer.writeByte(LOOKUP).writeLong(location);
         };
     }
@@ -80,6 +84,7 @@ final class QueryCodec {
                 new Operation.CountReplicas(reader.readKey(), reader.readColorSet(), reader.readBoolean());
             case PUNCH_HOLE -> new Operation.PunchHole(reader.readNodeId(), reader.readAddress());
             case DIAL_BACK -> new Operation.DialBack(reader.readNodeId(), reader.readContact());
+            case GUARD_LOOKUP -> new Operation.GuardLookup(reader.readLong(), reader.readEnum(Color.values()));
             case LOOKUP -> new Operation.Lookup(reader.readLong());
             default -> throw WireReader.createTagError("operation", tag);
         };

@@ -6,9 +6,11 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -53,6 +55,7 @@ public final class LinkFixture {
     final Map<InetSocketAddress, Boolean> isSlowByAddress = new HashMap<>();
 
     private final Map<InetSocketAddress, Member> membersByAddress = new HashMap<>();
+    private final Set<InetSocketAddress> offlineAddresses = new HashSet<>();
     private Consumer<Peer> peerListener = _ -> {};
     private Duration lag = Duration.ZERO;
 
@@ -73,6 +76,14 @@ public final class LinkFixture {
         InetSocketAddress address = createAddress(membersByAddress.size() + 1);
         membersByAddress.put(address, new Member(id, Role.VOLUNTEER, color));
         return new Contact(id, color, address, UPLINK_BYTES_PER_SECOND, false);
+    }
+
+    public void setOnline(Contact contact, boolean online) {
+        if (online) {
+            offlineAddresses.remove(contact.address());
+        } else if (offlineAddresses.add(contact.address()) && peers.findPeer(contact.id()) instanceof Peer peer) {
+            peer.onClosed();
+        }
     }
 
     /** Returns the peer, or null if the dial failed. */
@@ -114,7 +125,7 @@ public final class LinkFixture {
 
         @Override
         public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
-            Member member = membersByAddress.get(address);
+            Member member = offlineAddresses.contains(address) ? null : membersByAddress.get(address);
             scheduler.schedule(
                     ROUND_TRIP, () -> callback.accept(member == null ? null : new StubLink(member, address)));
         }

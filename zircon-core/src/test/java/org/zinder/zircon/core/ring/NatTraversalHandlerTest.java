@@ -41,6 +41,13 @@ class NatTraversalHandlerTest {
                 .isEqualTo(requestDialBack(unlinked.id(), unlinked.address()));
     }
 
+    /** A reader behind NAT answers a dial from her guard and from nobody else. */
+    @Test
+    void dialBackDoesNotRevealWhetherTheSubjectAnswered() {
+        assertThat(requestDialBack(linked.id(), linked.address()))
+                .isEqualTo(requestDialBack(linked.id(), LinkFixture.createAddress(9999)));
+    }
+
     @Test
     void dialBackIsServedWhileOptionalLinksTakeTheirWholeBudget() {
         Contact subject = fixture.addRemoteNode(Color.RED);

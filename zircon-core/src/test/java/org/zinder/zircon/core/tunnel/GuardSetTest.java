@@ -3,44 +3,153 @@ package org.zinder.zircon.core.tunnel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.LinkFixture;
 import org.zinder.zircon.core.link.Peer;
-import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
-import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SignedContact;
 
 class GuardSetTest {
     private final LinkFixture fixture = new LinkFixture();
+    private final List<Contact> drawn = new ArrayList<>();
+    private final GuardSet guards = new GuardSet(
+            fixture.host, fixture.peers, fixture.dialer, (_, _, callback) -> drawGuard(callback), () -> {});
+
+    @BeforeEach
+    void subscribeToPeers() {
+        fixture.setPeerListener(guards::onPeerChanged);
+    }
 
     @Test
     void savedGuardOfAnotherColorIsDiscarded() {
         Contact ownColorGuard = fixture.addRemoteNode(Color.RED);
-        GuardSet guards = new GuardSet(fixture.host, fixture.peers, fixture.dialer, _ -> {}, () -> {});
-
-        guards.start(List.of(fixture.addRemoteNode(Color.BLUE), ownColorGuard));
+        startGuards(List.of(fixture.addRemoteNode(Color.BLUE), ownColorGuard));
         fixture.scheduler.runFor(Duration.ofSeconds(5));
 
-        assertThat(guards.listLinked()).map(Peer::getContact).containsExactly(ownColorGuard);
+        assertThat(listLinked()).startsWith(ownColorGuard).allMatch(contact -> contact.color() == Color.RED);
     }
 
     @Test
     void guardsThatHaveAllLeftAreReplacedWithoutALongBackoff() {
-        fixture.connect(fixture.addRemoteNode(Color.BLUE)).hold(Interest.ROUTING);
-        List<Contact> departed = IntStream.range(0, GuardSet.TARGET_COUNT)
-                .mapToObj(index -> new Contact(
-                        new NodeId(index, 1), Color.RED, LinkFixture.createAddress(1_000 + index), 1, false))
-                .toList();
-        Directory directory = callback ->
-                fixture.scheduler.schedule(0, () -> callback.accept(List.of(fixture.addRemoteNode(Color.RED))));
-        GuardSet guards = new GuardSet(fixture.host, fixture.peers, fixture.dialer, directory, () -> {});
-
-        guards.start(departed);
+        goOnline();
+        startGuards(createOfflineNodes(GuardSet.TARGET_COUNT));
         fixture.scheduler.runFor(Duration.ofSeconds(3));
 
         assertThat(guards.listLinked()).hasSize(GuardSet.TARGET_COUNT);
+    }
+
+    @Test
+    void earlierGuardDisplacesItsSubstituteWhichServesAgainInTheNextOutage() {
+        goOnline();
+        List<Contact> saved = createNodes(GuardSet.TARGET_COUNT);
+        startGuards(saved);
+        for (Contact leaving : saved) {
+            fixture.scheduler.runFor(Duration.ofHours(1));
+            assertThat(listLinked()).isEqualTo(saved);
+
+            fixture.setOnline(leaving, false);
+            fixture.scheduler.runFor(Duration.ofHours(8));
+            assertThat(listLinked()).hasSize(GuardSet.TARGET_COUNT).endsWith(drawn.getFirst());
+            fixture.setOnline(leaving, true);
+        }
+        assertThat(drawn).hasSize(1);
+    }
+
+    @Test
+    void ownOutageCountsAgainstNoGuard() {
+        List<Contact> saved = createOfflineNodes(GuardSet.TARGET_COUNT);
+        startGuards(saved);
+        fixture.scheduler.runFor(Duration.ofHours(5));
+        assertThat(guards.listSample()).allMatch(guard -> guard.failureCount() == 0);
+
+        saved.forEach(contact -> fixture.setOnline(contact, true));
+        goOnline();
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(listLinked()).isEqualTo(saved);
+        assertThat(drawn).isEmpty();
+    }
+
+    @Test
+    void fullSampleTakesNoNewGuardWhileEnoughAnswerUntilEntriesExpire() {
+        List<Contact> saved = new ArrayList<>(createOfflineNodes(GuardSet.MAX_SAMPLE_SIZE - GuardSet.SUFFICIENT_COUNT));
+        saved.addAll(createNodes(GuardSet.SUFFICIENT_COUNT));
+        startGuards(saved);
+        fixture.scheduler.runFor(Duration.ofDays(1));
+        assertThat(guards.listLinked()).hasSize(GuardSet.SUFFICIENT_COUNT);
+        assertThat(drawn).isEmpty();
+
+        fixture.scheduler.runFor(Duration.ofDays(2));
+        assertThat(guards.listLinked()).hasSize(GuardSet.TARGET_COUNT);
+        assertThat(guards.listSample()).hasSize(GuardSet.MAX_SAMPLE_SIZE);
+    }
+
+    @Test
+    void fullSampleOfDepartedNodesDoesNotLockTheNodeOut() {
+        goOnline();
+        startGuards(createOfflineNodes(GuardSet.MAX_SAMPLE_SIZE));
+        fixture.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(guards.listLinked()).hasSizeGreaterThanOrEqualTo(GuardSet.SUFFICIENT_COUNT);
+        assertThat(guards.listSample()).hasSize(GuardSet.MAX_SAMPLE_SIZE);
+    }
+
+    @Test
+    void loadBoundOmitsOutliersAndNeverMoreThanHalfOfTheCandidates() {
+        assertThat(listRetainedLoads(0, 2, 0, 0, 1)).containsExactly(0, 0, 0);
+        assertThat(listRetainedLoads(0, 3, 3, 3, 3)).hasSize(5);
+        assertThat(listRetainedLoads(0, 9)).hasSize(2);
+        assertThat(listRetainedLoads()).isEmpty();
+    }
+
+    private List<Integer> listRetainedLoads(int... loads) {
+        List<SignedContact> candidates = IntStream.of(loads)
+                .mapToObj(load -> new SignedContact(fixture.addRemoteNode(Color.RED), Opaque.of(new byte[0]), load))
+                .toList();
+        return GuardSampler.omitOverloaded(candidates).stream()
+                .map(SignedContact::guardLoad)
+                .toList();
+    }
+
+    private void drawGuard(Consumer<Contact> callback) {
+        Contact contact = fixture.addRemoteNode(Color.RED);
+        drawn.add(contact);
+        fixture.scheduler.schedule(0, () -> callback.accept(contact));
+    }
+
+    private void goOnline() {
+        fixture.connect(fixture.addRemoteNode(Color.BLUE)).hold(PeerStatus.Interest.ROUTING);
+    }
+
+    private void startGuards(List<Contact> saved) {
+        guards.loadSample(saved.stream()
+                .map(contact -> new StateStore.SavedGuard(contact, 0))
+                .toList());
+        guards.start();
+    }
+
+    private List<Contact> listLinked() {
+        return guards.listLinked().stream().map(Peer::getContact).toList();
+    }
+
+    private List<Contact> createNodes(int count) {
+        return Stream.generate(() -> fixture.addRemoteNode(Color.RED))
+                .limit(count)
+                .toList();
+    }
+
+    private List<Contact> createOfflineNodes(int count) {
+        List<Contact> contacts = createNodes(count);
+        contacts.forEach(contact -> fixture.setOnline(contact, false));
+        return contacts;
     }
 }

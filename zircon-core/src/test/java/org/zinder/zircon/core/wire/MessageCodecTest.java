@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.BulletinMessage;
+import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
@@ -33,6 +34,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.model.SignedContact;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
 
@@ -53,6 +55,7 @@ class MessageCodecTest {
                         new Operation.Insert(STAMPED),
                         new Operation.CountReplicas(CHUNK.getKey(), ColorSet.ALL),
                         new Operation.Lookup(-5),
+                        new Operation.GuardLookup(-5, Color.YELLOW),
                         new Operation.PunchHole(ID, ADDRESS),
                         new Operation.DialBack(ID, CONTACT))
                 .map(operation -> new Query.Route(operation, new ColorSet(7), 200));
@@ -67,12 +70,15 @@ class MessageCodecTest {
                         FetchResult.RETRY_LATER,
                         new Answer.ReplicaCount(List.of(4, 3, 3, 2)),
                         new Answer.Contacts(List.of(CONTACT)),
+                        new Answer.SignedContacts(List.of(new SignedContact(CONTACT, Opaque.of(new byte[284]), 2))),
                         new Answer.Outcome(true),
                         new Answer.TunnelOpened(opaque))
                 .forEach(answer -> messages.add(new Message.Response(9, answer)));
         messages.add(new Message.Accepted(1));
         messages.add(new Message.TunnelFrame(2, true, opaque));
         messages.add(new Message.TunnelClose(3, false));
+        messages.add(new ContactNotice(CONTACT.address(), null, 0));
+        messages.add(new ContactNotice(CONTACT.address(), Opaque.of(new byte[284]), 255));
         messages.add(new PeerStatus(
                 4,
                 PeerStatus.Interest.ROUTING,

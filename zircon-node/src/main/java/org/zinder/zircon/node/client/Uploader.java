@@ -25,9 +25,7 @@ public final class Uploader {
 
     /** {@code zircon-uploads} in the user's state directory, which is outside every node's data directory. */
     public static Path getDefaultStateDirectory() {
-        return SystemPaths.findVariable("XDG_STATE_HOME")
-                .orElseGet(() -> SystemPaths.getHome().resolve(".local", "state"))
-                .resolve("zircon-uploads");
+        return SystemPaths.getStateHome().resolve("zircon-uploads");
     }
 
     /** Publishes a stream, which cannot be resumed. */

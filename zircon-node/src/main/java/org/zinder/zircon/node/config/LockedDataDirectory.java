@@ -5,13 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.identity.Invite;
@@ -20,7 +17,6 @@ import org.zinder.zircon.node.identity.PrivateFiles;
 /** A data directory that this process owns until {@link #close}. */
 public final class LockedDataDirectory implements Closeable {
     private static final String FORMAT_VERSION = "1";
-    private static final int TOKEN_SIZE_BYTES = 32;
 
     private final DataDirectory layout;
     private final DirectoryLock lock;
@@ -78,9 +74,9 @@ public final class LockedDataDirectory implements Closeable {
 
     /** Makes {@link DataDirectory#findEndpoint} return the API at {@code address}. */
     public ApiEndpoint publishEndpoint(InetSocketAddress address) {
-        URI url = URI.create("http://" + Addresses.format(address));
-        apiUrlFile.publishUrl(url);
-        return new ApiEndpoint(url, apiToken);
+        ApiEndpoint endpoint = ApiEndpoint.create(address, apiToken);
+        apiUrlFile.publishUrl(endpoint.url());
+        return endpoint;
     }
 
     @Override
@@ -124,9 +120,7 @@ public final class LockedDataDirectory implements Closeable {
         Path file = layout.getApiTokenFile();
         String token = Files.exists(file) ? Files.readString(file).strip() : "";
         if (token.isEmpty()) {
-            byte[] tokenBytes = new byte[TOKEN_SIZE_BYTES];
-            new SecureRandom().nextBytes(tokenBytes);
-            token = HexFormat.of().formatHex(tokenBytes);
+            token = ApiEndpoint.generateToken();
             writeLine(file, token);
         }
         return token;

@@ -11,6 +11,10 @@ public final class SystemPaths {
         return findVariable("HOME").orElseGet(() -> Path.of(System.getProperty("user.home")));
     }
 
+    public static Path getStateHome() {
+        return findVariable("XDG_STATE_HOME").orElseGet(() -> getHome().resolve(".local", "state"));
+    }
+
     /** Returns empty if the variable {@code name} is unset or empty. */
     public static Optional<Path> findVariable(String name) {
         return Optional.ofNullable(System.getenv(name))

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.runtime;
 
+import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -7,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +22,7 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
@@ -34,21 +39,33 @@ final class FileStateStore implements StateStore, AutoCloseable {
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
             .build();
 
     private final Path file;
     private final Executor diskExecutor;
+    private final StateWriter writer;
     private final @Nullable SavedState initialState;
     private final AtomicReference<@Nullable SavedState> unwrittenState = new AtomicReference<>();
 
+    /** Replaces the file's contents. */
+    interface StateWriter {
+        void writeState(SavedState state) throws IOException;
+    }
+
     FileStateStore(Path file, Executor diskExecutor) throws IOException {
+        this(file, diskExecutor, state -> writeState(file, state));
+    }
+
+    FileStateStore(Path file, Executor diskExecutor, StateWriter writer) throws IOException {
+        this.writer = writer;
         this.file = file;
         this.diskExecutor = diskExecutor;
         this.initialState = Files.exists(file) ? readState(file) : null;
     }
 
     /** A damaged file is not ignored: starting without it would replace the guards and disable the size test. */
-    private static SavedState readState(Path file) throws IOException {
+    static SavedState readState(Path file) throws IOException {
         try {
             if (!(JSON.readTree(Files.readAllBytes(file)) instanceof ObjectNode fields)) {
                 throw new ConfigException("expected a JSON object");
@@ -57,10 +74,16 @@ final class FileStateStore implements StateStore, AutoCloseable {
             fields.putIfAbsent("networkSizeMaximum", fields.get("networkSizePeak"));
             fields.putIfAbsent("networkSizeEpoch", fields.numberNode(0));
             fields.putIfAbsent("bulletin", fields.stringNode(""));
+            fields.putIfAbsent("entrySeeds", fields.arrayNode());
+            fields.putIfAbsent("guardFailureCounts", fields.arrayNode());
             return JSON.treeToValue(fields, StoredState.class).toSavedState();
         } catch (JacksonException | IllegalArgumentException exception) {
             throw createDamageError(file, exception);
         }
+    }
+
+    static void writeState(Path file, SavedState state) throws IOException {
+        PrivateFiles.replace(file, JSON.writeValueAsBytes(StoredState.from(state)));
     }
 
     /** Refuses a saved bulletin that {@code authorityKey} did not sign, like any other damage. */
@@ -102,7 +125,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
             return;
         }
         try {
-            PrivateFiles.replace(file, JSON.writeValueAsBytes(StoredState.from(state)));
+            writer.writeState(state);
         } catch (IOException exception) {
             LOG.warn("Cannot write {}: {}", file, exception.toString());
         }
@@ -114,7 +137,9 @@ final class FileStateStore implements StateStore, AutoCloseable {
             int networkSizePeak,
             int networkSizeMaximum,
             String bulletin,
+            List<StoredSeed> entrySeeds,
             List<StoredContact> guards,
+            List<Integer> guardFailureCounts,
             List<StoredContact> knownPeers) {
         static StoredState from(SavedState state) {
             return new StoredState(
@@ -125,20 +150,51 @@ final class FileStateStore implements StateStore, AutoCloseable {
                     state.bulletin() instanceof Opaque signed
                             ? Base64.getEncoder().encodeToString(signed.getBytes())
                             : "",
-                    state.guards().stream().map(StoredContact::from).toList(),
+                    Stream.ofNullable(state.entrySeed()).map(StoredSeed::from).toList(),
+                    state.guards().stream()
+                            .map(guard -> StoredContact.from(guard.contact()))
+                            .toList(),
+                    state.guards().stream().map(SavedGuard::failureCount).toList(),
                     state.knownPeers().stream().map(StoredContact::from).toList());
+        }
+
+        private SavedGuard toSavedGuard(int index) {
+            int failureCount = index < guardFailureCounts.size() ? guardFailureCounts.get(index) : 0;
+            return new SavedGuard(
+                    guards.get(index).toContact(), requireNonNegative("guardFailureCounts", failureCount));
         }
 
         SavedState toSavedState() {
             return new SavedState(
                     decodeColor(color),
-                    guards.stream().map(StoredContact::toContact).toList(),
+                    entrySeeds.isEmpty() ? null : entrySeeds.getFirst().toSeed(),
+                    IntStream.range(0, guards.size())
+                            .mapToObj(this::toSavedGuard)
+                            .toList(),
                     knownPeers.stream().map(StoredContact::toContact).toList(),
                     new SizeHistory(
                             requireNonNegative("networkSizeEpoch", networkSizeEpoch),
                             requireNonNegative("networkSizePeak", networkSizePeak),
                             requireNonNegative("networkSizeMaximum", networkSizeMaximum)),
                     bulletin.isEmpty() ? null : Opaque.of(Base64.getDecoder().decode(bulletin)));
+        }
+    }
+
+    record StoredSeed(long location, long idSuffix, int color, String host, int port) {
+        static StoredSeed from(Seed seed) {
+            Seed.Identity identity = Objects.requireNonNull(seed.identity());
+            return new StoredSeed(
+                    identity.id().location(),
+                    identity.id().suffix(),
+                    identity.color().getIndex(),
+                    seed.address().getHostString(),
+                    seed.address().getPort());
+        }
+
+        Seed toSeed() {
+            return new Seed(
+                    InetSocketAddress.createUnresolved(host, port),
+                    new Seed.Identity(new NodeId(location, idSuffix), decodeColor(color)));
         }
     }
 

@@ -3,6 +3,7 @@ package org.zinder.zircon.node.runtime;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -14,7 +15,6 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.DataDirectory;
-import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.crypto.NodeCryptography;
 import org.zinder.zircon.node.http.ApiServer;
@@ -41,18 +41,17 @@ public final class ZirconNode implements AutoCloseable {
     private long startNanos;
 
     /** The order of {@code resources.push} is the reverse of the shutdown sequence. */
-    private ZirconNode(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources)
+    private ZirconNode(
+            NodeConfig config, NodeFiles.Opener opener, NodeThreads threads, NodeHooks hooks, ResourceStack resources)
             throws IOException {
         this.resources = resources;
-        LockedDataDirectory directory =
-                resources.push(LockedDataDirectory.open(config.dataDirectory(), config.inviteFile()));
-        DataDirectory layout = directory.getLayout();
-        Invite invite = directory.getInvite();
+        NodeFiles files = opener.openFiles(config, threads.getDiskExecutor(), resources);
+        DataDirectory layout = new DataDirectory(config.dataDirectory());
+        Invite invite = files.invite();
         Role role = invite.getMember().role();
         loop = new NodeLoop(threads.selectEventLoop());
 
-        FileStateStore stateStore =
-                resources.push(new FileStateStore(layout.getStateFile(), threads.getDiskExecutor()));
+        FileStateStore stateStore = files.stateStore();
         stateStore.verifyBulletin(invite.getCredentials().getAuthorityKey());
         ChunkStore chunkStore = role == Role.READER
                 ? new EmptyChunkStore(loop)
@@ -66,7 +65,8 @@ public final class ZirconNode implements AutoCloseable {
         NodeCryptography cryptography = new NodeCryptography(invite.getCredentials());
         Host host = new Host(loop, new BufferedSecureRandom(), transport, cryptography, chunkStore, stateStore);
         // The seeds stay unresolved, so that each dial looks up a seed's current address.
-        NodeSettings settings = new NodeSettings(invite.getMember(), invite.getSeeds(), invite.getReplicaCount())
+        NodeSettings settings = new NodeSettings(
+                        invite.getMember(), invite.getSeedsWithIdentities(), invite.getReplicaCount())
                 .withPathCacheBytes(config.pathCacheBytes());
         protocol = loop.callAndWait(() -> new ProtocolNode(hooks.hostWrapper().apply(host), settings));
         chunkNetwork = new LocalChunkNetwork(
@@ -77,7 +77,7 @@ public final class ZirconNode implements AutoCloseable {
                 transport::wasPausedWithin,
                 transport::getLagNanos);
 
-        ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), directory.getApiToken()));
+        ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), files.apiToken()));
         resources.push(this::stopProtocol);
 
         loop.runAndWait(() -> {
@@ -88,13 +88,25 @@ public final class ZirconNode implements AutoCloseable {
         apiServer.addBulletinRoutes(
                 () -> loop.callAndWait(() -> Optional.ofNullable(protocol.findSignedBulletin())),
                 bulletin -> loop.runAndWait(() -> protocol.announceBulletin(bulletin)));
-        apiEndpoint = directory.publishEndpoint(apiServer.getAddress());
+        apiEndpoint = files.endpointPublisher().apply(apiServer.getAddress());
     }
 
     /** Starts a node on its own threads. */
     public static ZirconNode start(NodeConfig config) throws IOException {
         ResourceStack resources = new ResourceStack();
-        return start(config, resources.push(new NodeThreads(1)), NodeHooks.NONE, resources);
+        return start(
+                config, NodeFiles::openDataDirectory, resources.push(new NodeThreads(1)), NodeHooks.NONE, resources);
+    }
+
+    /** Starts a reader without a data directory. It keeps its color and guards in {@code stateDirectory}, which other processes may share. */
+    public static ZirconNode startReader(Path inviteFile, Path stateDirectory) throws IOException {
+        ResourceStack resources = new ResourceStack();
+        return start(
+                NodeConfig.createEphemeral(stateDirectory, inviteFile),
+                NodeFiles::openReaderState,
+                resources.push(new NodeThreads(1)),
+                NodeHooks.NONE,
+                resources);
     }
 
     /**
@@ -104,13 +116,14 @@ public final class ZirconNode implements AutoCloseable {
      * @throws IOException if the data directory is locked or a port is in use
      */
     public static ZirconNode start(NodeConfig config, NodeThreads threads, NodeHooks hooks) throws IOException {
-        return start(config, threads, hooks, new ResourceStack());
+        return start(config, NodeFiles::openDataDirectory, threads, hooks, new ResourceStack());
     }
 
-    private static ZirconNode start(NodeConfig config, NodeThreads threads, NodeHooks hooks, ResourceStack resources)
+    private static ZirconNode start(
+            NodeConfig config, NodeFiles.Opener opener, NodeThreads threads, NodeHooks hooks, ResourceStack resources)
             throws IOException {
         try {
-            return new ZirconNode(config, threads, hooks, resources);
+            return new ZirconNode(config, opener, threads, hooks, resources);
         } catch (IOException | RuntimeException exception) {
             resources.close();
             throw exception;

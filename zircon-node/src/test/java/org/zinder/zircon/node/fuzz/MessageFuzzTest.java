@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.BulletinMessage;
+import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
@@ -27,6 +28,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SignedContact;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.wire.MalformedMessageException;
@@ -49,6 +51,11 @@ class MessageFuzzTest implements FuzzTarget {
                         new Message.Request(4, new StorageQuery.Compare(Arc.WHOLE_RING, KeySummary.EMPTY)),
                         new Message.Response(5, new FetchResult.Found(STAMPED.chunk())),
                         new Message.Response(6, new StorageAnswer.Copy(STAMPED)),
+                        new ContactNotice(address, Opaque.of(new byte[284]), 1),
+                        new Message.Response(
+                                7,
+                                new Answer.SignedContacts(
+                                        List.of(new SignedContact(contact, Opaque.of(new byte[284]), 1)))),
                         new Message.Response(7, new Answer.Contacts(List.of(contact, contact))),
                         new Message.Response(
                                 8, new StorageAnswer.Comparison(7, List.of(KEY), List.of(KeySummary.EMPTY))),

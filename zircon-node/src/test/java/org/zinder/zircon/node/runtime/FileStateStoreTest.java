@@ -8,18 +8,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
+import org.zinder.zircon.node.fuzz.Fixtures;
+import org.zinder.zircon.node.identity.Invite;
 
 class FileStateStoreTest {
     private static final Contact GUARD =
@@ -34,7 +39,35 @@ class FileStateStoreTest {
                 new FileStateStore(Path.of("src/test/resources/data-directory-v1/state.json"), Runnable::run);
 
         assertThat(store.load())
-                .isEqualTo(new SavedState(Color.BLUE, List.of(GUARD), List.of(), SizeHistory.of(0, 40_000), null));
+                .isEqualTo(new SavedState(
+                        Color.BLUE,
+                        null,
+                        List.of(new StateStore.SavedGuard(GUARD, 0)),
+                        List.of(),
+                        SizeHistory.of(0, 40_000),
+                        null));
+    }
+
+    @Test
+    void opensReaderFixture() throws IOException {
+        SavedState state = FileStateStore.readState(Path.of("src/test/resources/fixtures/reader-state.json"));
+
+        assertThat(state.guards()).containsExactly(new StateStore.SavedGuard(GUARD, 3));
+        assertThat(state.entrySeed().address()).isEqualTo(Addresses.parseUnresolved("seed.example.org:7477"));
+    }
+
+    @Test
+    void sharedFileKeepsTheGuardsThatAnotherCommandAddedAndForgetsDroppedOnes() throws IOException {
+        Invite invite = Fixtures.readInvite();
+        try (SharedStateFile first = new SharedStateFile(directory, invite);
+                SharedStateFile second = new SharedStateFile(directory, invite)) {
+            FileStateStore firstStore = first.openStore(Runnable::run);
+            firstStore.save(createState(1, 2));
+            second.openStore(Runnable::run).save(createState(1, 2, 3));
+            firstStore.save(createState(1, 4));
+
+            assertThat(second.openStore(Runnable::run).load()).isEqualTo(createState(1, 4, 3));
+        }
     }
 
     @Test
@@ -42,12 +75,18 @@ class FileStateStoreTest {
         Path file = directory.resolve("state.json");
         Contact ipv6Peer = new Contact(new NodeId(1, 2), Color.RED, Addresses.parse("[::1]:9"), 5, true);
         SavedState latest = new SavedState(
-                Color.BLUE, List.of(GUARD), List.of(ipv6Peer), new SizeHistory(3, 17, 20), Opaque.of(new byte[] {1, 2
-                }));
+                Color.BLUE,
+                new Seed(
+                        Addresses.parseUnresolved("seed.example.org:7477"),
+                        new Seed.Identity(new NodeId(3, 4), Color.BLUE)),
+                List.of(new StateStore.SavedGuard(GUARD, 5)),
+                List.of(ipv6Peer),
+                new SizeHistory(3, 17, 20),
+                Opaque.of(new byte[] {1, 2}));
         List<Runnable> queuedWrites = new ArrayList<>();
         try (FileStateStore store = new FileStateStore(file, queuedWrites::add)) {
             assertThat(store.load()).isNull();
-            store.save(new SavedState(Color.BLUE, List.of(), List.of(), SizeHistory.of(0, 16), null));
+            store.save(new SavedState(Color.BLUE, null, List.of(), List.of(), SizeHistory.of(0, 16), null));
             store.save(latest);
         }
 
@@ -61,6 +100,7 @@ class FileStateStoreTest {
                 "",
                 "null",
                 "{}",
+                "{\"color\":1,\"networkSizePeak\":0,\"guards\":[null],\"knownPeers\":[]}",
                 "{\"color\":1,\"guards\":[],\"knownPeers\":[]}",
                 "{\"color\":1,\"networkSizePeak\":-1,\"guards\":[],\"knownPeers\":[]}",
                 "{\"color\":",
@@ -72,5 +112,13 @@ class FileStateStoreTest {
         assertThatThrownBy(() -> new FileStateStore(file, Runnable::run))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining("delete it");
+    }
+
+    private static SavedState createState(long... guardLocations) {
+        List<StateStore.SavedGuard> guards = LongStream.of(guardLocations)
+                .mapToObj(location -> new StateStore.SavedGuard(
+                        new Contact(new NodeId(location, 0), Color.BLUE, GUARD.address(), 1, false), 0))
+                .toList();
+        return new SavedState(Color.BLUE, null, guards, List.of(), SizeHistory.UNKNOWN, null);
     }
 }

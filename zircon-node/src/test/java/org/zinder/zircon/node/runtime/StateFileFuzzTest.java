@@ -21,7 +21,9 @@ class StateFileFuzzTest implements FuzzTarget {
 
     @Override
     public List<byte[]> createSeeds() {
-        return List.of(Fixtures.readResource("data-directory-v1/state.json"));
+        return List.of(
+                Fixtures.readResource("data-directory-v1/state.json"),
+                Fixtures.readResource("fixtures/reader-state.json"));
     }
 
     @Override
@@ -31,11 +33,12 @@ class StateFileFuzzTest implements FuzzTarget {
             StateStore.SavedState state = store.load();
             assertThat(state.sizeHistory().peak()).isNotNegative();
             // Saved contacts are sent to peers, which close the link after a malformed one.
-            Stream.concat(state.guards().stream(), state.knownPeers().stream()).forEach(contact -> {
-                Message message = new Message.Response(1, new Answer.Contacts(List.of(contact)));
-                assertThat(MessageCodec.decode(ByteBuffer.wrap(MessageCodec.encode(message))))
-                        .isEqualTo(message);
-            });
+            Stream.concat(state.guards().stream().map(StateStore.SavedGuard::contact), state.knownPeers().stream())
+                    .forEach(contact -> {
+                        Message message = new Message.Response(1, new Answer.Contacts(List.of(contact)));
+                        assertThat(MessageCodec.decode(ByteBuffer.wrap(MessageCodec.encode(message))))
+                                .isEqualTo(message);
+                    });
             return true;
         } catch (ConfigException refusal) {
             assertThat(refusal).hasMessageContaining(file.toString());

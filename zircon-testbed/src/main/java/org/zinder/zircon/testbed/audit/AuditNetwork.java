@@ -98,7 +98,7 @@ final class AuditNetwork implements AutoCloseable {
     }
 
     List<SimulatedNode> listGuards(SimulatedNode node) {
-        return Objects.requireNonNull(node.getStateStore().load()).guards().stream()
+        return node.listSavedGuards().stream()
                 .map(contact -> getNode(contact.id()))
                 .toList();
     }

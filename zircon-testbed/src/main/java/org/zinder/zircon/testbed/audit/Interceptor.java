@@ -20,6 +20,11 @@ public interface Interceptor {
         protocol.onMessage(message);
     }
 
+    /** Returns whether the node accepts a contact, given whether its proof is {@code valid}. */
+    default boolean onAddressVerified(boolean valid) {
+        return valid;
+    }
+
     /** The node has started a tunnel of its own. */
     default void onOfferCreated(Opaque offer) {}
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.Host;
@@ -49,11 +50,31 @@ final class ReaderExperiment {
     }
 
     private List<Finding> run() {
-        List<SimulatedNode> controlReaders = createNodes(Role.READER);
-        controlReaders.forEach(reader -> reader.setHostWrapper(this::dialAllSeeds));
-        Share control = measureDownloads(controlReaders);
+        Share control = measureControl(this::dialAllSeeds);
         measureGroups("", control);
+        List<SimulatedNode> readers = createNodes(Role.READER);
+        readers.forEach(reader -> reader.setIdentifiedSeeds(seeds));
+        addFinding("new readers who know the seeds' colors", readers, control);
+
+        seeds.forEach(seed -> network.getTap(seed)
+                .setInterceptor(new ContactForger(seed, seeds.get((seed.getIndex() + 1) % seeds.size()))));
+        measureGroups(", with seeds that forge contacts", measureControl(ReaderExperiment::acceptForgedContacts));
         return findings;
+    }
+
+    private Share measureControl(UnaryOperator<Host> hostWrapper) {
+        List<SimulatedNode> readers = createNodes(Role.READER);
+        readers.forEach(reader -> reader.setHostWrapper(hostWrapper));
+        return measureDownloads(readers);
+    }
+
+    private static Host acceptForgedContacts(Host host) {
+        return HostTap.wrapHost(host, new Interceptor() {
+            @Override
+            public boolean onAddressVerified(boolean valid) {
+                return true;
+            }
+        });
     }
 
     private void measureGroups(String condition, Share control) {
@@ -68,7 +89,6 @@ final class ReaderExperiment {
                 "linked fetches at " + nodeCount + " nodes: " + group, measureDownloads(readers), 0.0, control));
     }
 
-    /** The control: a reader that opens links to the seeds of every color. */
     private Host dialAllSeeds(Host host) {
         seeds.forEach(seed -> host.transport().dial(seed.getAddress(), link -> {
             if (link != null) {

@@ -56,7 +56,7 @@ record TappedCryptography(Cryptography delegate, Supplier<Interceptor> intercept
 
     @Override
     public boolean verifyAddress(Contact contact, Opaque proof) {
-        return delegate.verifyAddress(contact, proof);
+        return interceptor.get().onAddressVerified(delegate.verifyAddress(contact, proof));
     }
 
     @Override

@@ -31,6 +31,7 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 import org.zinder.zircon.testbed.simulation.engine.Engine;
@@ -76,7 +77,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     private final List<SharedCore> cores = new ArrayList<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Member readerMember;
-    private List<InetSocketAddress> seeds = List.of();
+    private List<Seed> seeds = List.of();
     private int invitedCount;
     private @Nullable MessageObserver observer;
     private BiFunction<SimulatedNode, Host, Host> hostWrapper = (_, host) -> host;
@@ -185,7 +186,8 @@ public final class SimulatedNetwork implements AutoCloseable {
         SimulatedNode node = new SimulatedNode(this, shard, core, index, member, conditions, nodeRandom.split());
         nodes.add(node);
         if (becomesSeed(member.role())) {
-            seeds = Stream.concat(seeds.stream(), Stream.of(node.getAddress())).toList();
+            seeds = Stream.concat(seeds.stream(), Stream.of(new Seed(node.getAddress(), null)))
+                    .toList();
         }
         return node;
     }
@@ -343,11 +345,11 @@ public final class SimulatedNetwork implements AutoCloseable {
         return index >= 0 && index < nodes.size() ? nodes.get(index) : null;
     }
 
-    List<InetSocketAddress> getSeeds() {
+    List<Seed> getSeeds() {
         return seeds;
     }
 
-    NodeSettings createSettings(SimulatedNode node, @Nullable List<InetSocketAddress> ownSeeds) {
+    NodeSettings createSettings(SimulatedNode node, @Nullable List<Seed> ownSeeds) {
         return settingsOperator.apply(
                 new NodeSettings(node.getMember(), Objects.requireNonNullElse(ownSeeds, seeds), REPLICA_COUNT));
     }

@@ -12,7 +12,9 @@ import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 
@@ -38,7 +40,7 @@ public final class SimulatedNode {
     private final MemoryStateStore stateStore = new MemoryStateStore();
     private final MemoryChunkStore chunkStore;
     private ChunkStore chunkStoreView;
-    private @Nullable List<InetSocketAddress> seeds;
+    private @Nullable List<Seed> seeds;
     private UnaryOperator<Host> hostWrapper = UnaryOperator.identity();
 
     private @Nullable NodeProcess process;
@@ -128,7 +130,31 @@ public final class SimulatedNode {
 
     /** Replaces the network's seeds in this node's invite. */
     public void setSeeds(List<SimulatedNode> seedNodes) {
-        seeds = seedNodes.stream().map(SimulatedNode::getAddress).toList();
+        seeds = seedNodes.stream().map(node -> new Seed(node.address, null)).toList();
+    }
+
+    /** Like {@link #setSeeds}, for an invite that gives the seeds' colors. */
+    public void setIdentifiedSeeds(List<SimulatedNode> seedNodes) {
+        seeds = seedNodes.stream()
+                .map(node -> new Seed(node.address, Seed.Identity.of(node.member)))
+                .toList();
+    }
+
+    /** The contact that this node has once it is on the ring. */
+    public Contact getContact() {
+        return new Contact(
+                member.id(),
+                member.color(),
+                address,
+                (int) conditions.uplinkBytesPerSecond(),
+                conditions.natKind() != NatKind.NONE);
+    }
+
+    /** The last saved guard sample. */
+    public List<Contact> listSavedGuards() {
+        return Objects.requireNonNull(stateStore.load()).guards().stream()
+                .map(StateStore.SavedGuard::contact)
+                .toList();
     }
 
     /** Gives every later process {@code view}, which should delegate to {@link #getChunkStore}, as its store. */
@@ -244,7 +270,7 @@ public final class SimulatedNode {
     }
 
     boolean hasSeedOfUnknownColor(SimulatedNode node) {
-        return Objects.requireNonNullElse(seeds, network.getSeeds()).contains(node.getAddress());
+        return Objects.requireNonNullElse(seeds, network.getSeeds()).contains(new Seed(node.address, null));
     }
 
     private NodeProcess getProcess() {

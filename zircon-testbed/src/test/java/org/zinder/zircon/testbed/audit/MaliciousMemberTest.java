@@ -123,9 +123,7 @@ class MaliciousMemberTest {
                 NodeStatus status = node.getProtocolNode().getStatus();
                 assertThat(status.networkIntact()).isTrue();
                 assertThat(status.networkSize()).isBetween(NODE_COUNT, 4 * NODE_COUNT);
-                assertThat(node.getStateStore().load().guards())
-                        .isNotEmpty()
-                        .allMatch(guard -> guard.color() == status.color());
+                assertThat(node.listSavedGuards()).isNotEmpty().allMatch(guard -> guard.color() == status.color());
             });
         }
     }

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
@@ -25,6 +26,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SignedContact;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
@@ -65,7 +67,13 @@ final class MessageGenerator {
             case 1 -> new Message.Response(id, drawAnswer());
             case 2 -> new Message.TunnelFrame(id, random.nextBoolean(), drawOpaque());
             case 3 -> new Message.TunnelClose(id, random.nextBoolean());
-            case 4 -> new StorageNotice.Range(drawLocation() & Long.MAX_VALUE);
+            case 4 ->
+                drawOneOf(
+                        new StorageNotice.Range(drawLocation() & Long.MAX_VALUE),
+                        new ContactNotice(
+                                drawAddress(),
+                                random.nextBoolean() ? null : Opaque.of(new byte[3]),
+                                drawCount() & 0xff));
             case 5 ->
                 new PeerStatus(
                         drawLocation(),
@@ -100,7 +108,12 @@ final class MessageGenerator {
                         Answer.ReplicaCount.of(_ -> drawCount() & 0xff),
                         new Answer.Outcome(random.nextBoolean()),
                         new Answer.TunnelOpened(drawOpaque()));
-            case 2 -> new Answer.Contacts(drawList(40, this::drawContact));
+            case 2 ->
+                drawOneOf(
+                        new Answer.Contacts(drawList(40, this::drawContact)),
+                        new Answer.SignedContacts(drawList(
+                                12,
+                                () -> new SignedContact(drawContact(), Opaque.of(new byte[3]), drawCount() & 0xff))));
             case 3 ->
                 drawOneOf(
                         new StorageAnswer.Stored(),
@@ -120,6 +133,7 @@ final class MessageGenerator {
                 drawChunkOperation(),
                 drawChunkOperation(),
                 new Operation.Lookup(drawLocation()),
+                new Operation.GuardLookup(drawLocation(), drawElement(Color.ALL)),
                 new Operation.PunchHole(drawContact().id(), drawAddress()),
                 new Operation.DialBack(drawContact().id(), drawContact()));
         return switch (random.nextInt(4)) {

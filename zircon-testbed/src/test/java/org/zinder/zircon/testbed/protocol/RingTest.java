@@ -6,7 +6,6 @@ import static org.zinder.zircon.testbed.protocol.Networks.getStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -96,7 +95,7 @@ class RingTest {
             restarted.forEach(SimulatedNode::crash);
             network.partition(joiners, PartitionDirection.BOTH);
             Set<NodeId> guardIds = joiners.stream()
-                    .flatMap(node -> Objects.requireNonNull(node.getStateStore().load()).guards().stream())
+                    .flatMap(node -> node.listSavedGuards().stream())
                     .map(Contact::id)
                     .collect(Collectors.toSet());
             network.getRunningNodes().stream()

@@ -67,7 +67,7 @@ class TunnelTest {
                     .map(node -> node.getMember().id())
                     .collect(Collectors.toSet());
             long clientCount = nodes.stream()
-                    .flatMap(node -> node.getStateStore().load().guards().stream())
+                    .flatMap(node -> node.listSavedGuards().stream())
                     .filter(guard -> lateIds.contains(guard.id()))
                     .count();
 

@@ -36,6 +36,8 @@ final class Population {
     /** A user's first request comes this long after the start of the node, whether or not it is ready. */
     private static final long MIN_READER_UPTIME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final int GUARD_COUNT = 6;
+    private static final int MAX_GUARD_DRAW_COUNT = 200;
     private static final int MAX_READER_DRAW_COUNT = 10_000;
 
     private final SimulatedNetwork network;
@@ -62,7 +64,7 @@ final class Population {
                 (int) Math.round(options.nodeCount() * options.churn().getAbsentRatio()));
     }
 
-    /** Gives the nodes the disks of a network that has long existed: the archive, and the network's size. */
+    /** Gives the nodes the disks of a network that has long existed: the archive, the network's size and guards. */
     void preloadDisks(Archive archive) {
         List<SimulatedNode> ringNodes =
                 network.getNodes().stream().filter(Population::canJoinRing).toList();
@@ -72,12 +74,18 @@ final class Population {
         } else {
             Preloader.preloadArchive(archive, ringNodes, new HashSet<>(absentNodes), network.getReplicaCount());
         }
-        int ringSize =
-                (int) initialNodes.stream().filter(Population::canJoinRing).count();
+        List<SimulatedNode> onlineRingNodes =
+                initialNodes.stream().filter(Population::canJoinRing).toList();
+        int ringSize = onlineRingNodes.size();
         for (SimulatedNode node : network.getNodes()) {
             node.getStateStore()
                     .save(new StateStore.SavedState(
-                            node.getMember().color(), List.of(), List.of(), SizeHistory.of(0, ringSize), null));
+                            node.getMember().color(),
+                            null,
+                            drawGuards(node, onlineRingNodes),
+                            List.of(),
+                            SizeHistory.of(0, ringSize),
+                            null));
         }
     }
 
@@ -168,6 +176,21 @@ final class Population {
 
     private static boolean canJoinRing(SimulatedNode node) {
         return node.getConditions().natKind() != NatKind.SYMMETRIC;
+    }
+
+    /** Guards that were drawn during the start would all be among the first nodes to join. */
+    private List<StateStore.SavedGuard> drawGuards(SimulatedNode node, List<SimulatedNode> candidates) {
+        return new SplittableRandom(options.seed() ^ node.getMember().getLocation())
+                .ints(MAX_GUARD_DRAW_COUNT, 0, candidates.size())
+                .distinct()
+                .mapToObj(candidates::get)
+                .filter(guard -> !guard.equals(node)
+                        && guard.getMember().color() == node.getMember().color())
+                .map(SimulatedNode::getContact)
+                .filter(contact -> canJoinRing(node) || !contact.needsHolePunch())
+                .limit(GUARD_COUNT)
+                .map(contact -> new StateStore.SavedGuard(contact, 0))
+                .toList();
     }
 
     private void assignSeeds(SimulatedNode node, List<SimulatedNode> candidates, int count) {

@@ -1,0 +1,169 @@
+package org.zinder.zircon.core.ring;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
+
+/**
+ * Finds the network for a node that may contact its own color only ({@code unlinkable}). It dials one seed at a time. A
+ * new reader takes the color of the first that answers, and afterwards needs a seed only while her guards are silent.
+ */
+final class ConfinedBootstrap {
+    /** A single peer may answer every lookup with nothing. */
+    private static final int MIN_PEER_COUNT = 2;
+
+    /** Saved guards, or the guards that a seed names, get this long to answer. */
+    private static final Duration MIN_ROUND_INTERVAL = Duration.ofSeconds(2);
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Dialer dialer;
+    private final List<Seed> seeds;
+    private final Runnable stateListener;
+    private final Alarm alarm;
+    private final Backoff backoff;
+    private final KnownPeers verifiedPeers = new KnownPeers();
+    private @Nullable Seed entrySeed;
+    private boolean colorPending;
+    private boolean dialingSeed;
+    private int failedRoundCount;
+
+    /** {@code stateListener} runs after a change of {@link #getEntrySeed}. */
+    ConfinedBootstrap(Host host, PeerTable peers, Dialer dialer, List<Seed> seeds, Runnable stateListener) {
+        this.host = host;
+        this.peers = peers;
+        this.dialer = dialer;
+        this.seeds = seeds;
+        this.stateListener = stateListener;
+        this.alarm = new Alarm(host.scheduler(), this::runRound);
+        this.backoff = new Backoff(MIN_ROUND_INTERVAL, Bootstrap.MAX_ISOLATED_INTERVAL, host.random());
+    }
+
+    void startAsReader(StateStore.SavedState state) {
+        entrySeed = state.entrySeed();
+        state.knownPeers().reversed().forEach(this::rememberVerified);
+        colorPending = state.guards().isEmpty() && listVerified().isEmpty();
+        if (!colorPending) {
+            alarm.runWithin(state.guards().isEmpty() ? Duration.ZERO : MIN_ROUND_INTERVAL);
+            return;
+        }
+        List<Seed> identified =
+                seeds.stream().filter(seed -> seed.identity() != null).toList();
+        if (entrySeed == null && !identified.isEmpty()) {
+            // A silent seed has her address too, so the choice must outlast this process.
+            entrySeed = identified.get(host.random().nextInt(identified.size()));
+        }
+        applyEntryColor();
+        runRound();
+    }
+
+    @Nullable
+    Seed getEntrySeed() {
+        return entrySeed;
+    }
+
+    void rememberVerified(Contact contact) {
+        if (contact.color() == peers.getSelf().color()) {
+            verifiedPeers.addContact(contact);
+        }
+    }
+
+    List<Contact> listVerified() {
+        return verifiedPeers.listContacts();
+    }
+
+    void onPeerChanged(Peer peer) {
+        if (peers.isConfined() && !peer.isOnRing() && failedRoundCount == 0) {
+            alarm.runWithin(MIN_ROUND_INTERVAL);
+        }
+    }
+
+    private void runRound() {
+        if (!peers.isConfined()
+                || peers.getPeers().stream().filter(Peer::isOnRing).count() >= MIN_PEER_COUNT) {
+            failedRoundCount = 0;
+            backoff.reset();
+            return;
+        }
+        if (!dialingSeed) {
+            List<Seed> candidates = new ArrayList<>(listDialableSeeds());
+            Collections.shuffle(candidates, host.random());
+            dialNextSeed(candidates.iterator());
+        }
+        // The entry seed has this node's address already, and the other known peers do not.
+        if (failedRoundCount++ > 0) {
+            verifiedPeers
+                    .drawUnlinked(Bootstrap.REMEMBERED_PER_ROUND, peers, host.random())
+                    .forEach(contact -> dialer.connectVerified(contact, this::holdEntryLink));
+        }
+        alarm.runWithin(MIN_ROUND_INTERVAL.plus(backoff.nextDelay()));
+    }
+
+    /** If another member than the listed one answered at the entry seed, the other listed colors may be wrong too. */
+    private List<Seed> listDialableSeeds() {
+        Stream<Seed> ofOwnColor =
+                seeds.stream().filter(seed -> seed.hasColor(peers.getSelf().color()));
+        if (!(entrySeed instanceof Seed entry)) {
+            return colorPending ? seeds : ofOwnColor.toList();
+        }
+        boolean contradicted = seeds.stream()
+                .anyMatch(seed ->
+                        seed.identity() != null && seed.address().equals(entry.address()) && !seed.equals(entry));
+        return contradicted
+                ? List.of(entry)
+                : Stream.concat(Stream.of(entry), ofOwnColor).distinct().toList();
+    }
+
+    private void dialNextSeed(Iterator<Seed> candidates) {
+        dialingSeed = candidates.hasNext();
+        if (!dialingSeed) {
+            return;
+        }
+        InetSocketAddress address = candidates.next().address();
+        dialer.dial(address, peer -> {
+            if (peer == null) {
+                dialNextSeed(candidates);
+                return;
+            }
+            dialingSeed = false;
+            if (colorPending) {
+                colorPending = false;
+                entrySeed = new Seed(address, Seed.Identity.of(peer.getMember()));
+                applyEntryColor();
+                rememberVerified(peer.getContact());
+            }
+            holdEntryLink(peer);
+        });
+    }
+
+    private void applyEntryColor() {
+        Color color = entrySeed != null && entrySeed.identity() instanceof Seed.Identity identity
+                ? identity.color()
+                : peers.getSelf().color();
+        peers.setReaderColor(color, colorPending);
+        stateListener.run();
+    }
+
+    private void holdEntryLink(@Nullable Peer peer) {
+        if (peer != null) {
+            peer.hold(PeerStatus.Interest.PRIVATE);
+            host.scheduler().schedule(Bootstrap.ENTRY_HOLD, () -> peer.release(PeerStatus.Interest.PRIVATE));
+        }
+    }
+}

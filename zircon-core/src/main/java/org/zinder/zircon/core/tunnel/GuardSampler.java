@@ -1,0 +1,69 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.SignedContact;
+import org.zinder.zircon.core.ring.ContactSampler;
+import org.zinder.zircon.core.ring.GuardDirectory;
+
+/** Draws each guard from a lookup of its own at a random location, so guards say nothing about this node's position. */
+final class GuardSampler implements GuardSource {
+    private final RandomGenerator random;
+    private final PeerTable peers;
+    private final GuardDirectory directory;
+
+    GuardSampler(RandomGenerator random, PeerTable peers, GuardDirectory directory) {
+        this.random = random;
+        this.peers = peers;
+        this.directory = directory;
+    }
+
+    @Override
+    public void drawGuard(@Nullable Peer firstHop, Predicate<Contact> filter, Consumer<@Nullable Contact> callback) {
+        directory.lookUpCandidates(firstHop, candidates -> {
+            Map<Contact, SignedContact> eligible = new LinkedHashMap<>();
+            omitOverloaded(candidates.stream()
+                            .filter(candidate -> filter.test(candidate.contact()))
+                            .toList())
+                    .forEach(candidate -> eligible.put(candidate.contact(), candidate));
+            Contact drawn = selectContact(List.copyOf(eligible.keySet()));
+            while (drawn != null && !directory.verifyCandidate(Objects.requireNonNull(eligible.remove(drawn)))) {
+                drawn = selectContact(List.copyOf(eligible.keySet()));
+            }
+            callback.accept(drawn);
+        });
+    }
+
+    /**
+     * Bounds the clients of a guard. The bound is relative, so it leaves half of the candidates however the loads are
+     * inflated, and it applies to new clients only, so it moves nobody.
+     */
+    static List<SignedContact> omitOverloaded(List<SignedContact> candidates) {
+        int[] loads =
+                candidates.stream().mapToInt(SignedContact::guardLoad).sorted().toArray();
+        return candidates.stream()
+                .filter(candidate -> candidate.guardLoad() <= loads[loads.length / 2])
+                .toList();
+    }
+
+    /**
+     * A ring node draws uniformly, whatever the uplink or NAT. Both are public, so a node that they kept from being
+     * anyone's guard would be known to own every tunnel that it opens ({@code deniable}). Any other node relays nothing in
+     * any case, and draws fast nodes that it can reach from behind any NAT.
+     */
+    private @Nullable Contact selectContact(List<Contact> contacts) {
+        if (!peers.isOnRing()) {
+            return ContactSampler.drawRelay(contacts, peers.getSelf().color(), _ -> true, random);
+        }
+        return contacts.isEmpty() ? null : contacts.get(random.nextInt(contacts.size()));
+    }
+}

@@ -1,0 +1,18 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.model.Contact;
+
+/** A source of new guards. */
+interface GuardSource {
+    /**
+     * Calls back, never inside this call, with a random verified node of this node's color that {@code filter} accepts, or
+     * with null.
+     *
+     * @param firstHop the peer to ask, or null for any
+     */
+    void drawGuard(@Nullable Peer firstHop, Predicate<Contact> filter, Consumer<@Nullable Contact> callback);
+}

@@ -1,0 +1,107 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.support.Backoff;
+
+/** One entry of the guard sample: its link, or when to dial it again. */
+final class SampledGuard {
+    private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(2);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
+
+    /** A clock cannot measure an absence across restarts, so failures count once per process and per this interval. */
+    private static final long FAILURE_COUNT_INTERVAL_NANOS =
+            Duration.ofMinutes(30).toNanos();
+
+    private final Scheduler scheduler;
+
+    private final Backoff backoff;
+    private Contact contact;
+    private @Nullable Peer peer;
+    private boolean dialing;
+    private long dialedAtNanos;
+    private long retryDelayNanos;
+    private int failureCount;
+    private long countFailureAtNanos;
+
+    SampledGuard(Host host, Contact contact, int failureCount) {
+        this.scheduler = host.scheduler();
+        this.contact = contact;
+        this.failureCount = failureCount;
+        this.backoff = new Backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, host.random());
+        this.dialedAtNanos = scheduler.getNanoTime();
+        this.countFailureAtNanos = dialedAtNanos;
+    }
+
+    Contact getContact() {
+        return contact;
+    }
+
+    int getFailureCount() {
+        return failureCount;
+    }
+
+    @Nullable
+    Peer getPeer() {
+        return peer;
+    }
+
+    boolean isDialing() {
+        return dialing;
+    }
+
+    long getDialedAtNanos() {
+        return dialedAtNanos;
+    }
+
+    /** The time until the next dial, if the delay between two is at most {@code maxDelay}. */
+    long getRetryWaitNanos(Duration maxDelay) {
+        return dialedAtNanos + Math.min(retryDelayNanos, maxDelay.toNanos()) - scheduler.getNanoTime();
+    }
+
+    void onDialStarted() {
+        dialing = true;
+        dialedAtNanos = scheduler.getNanoTime();
+    }
+
+    void onDialEnded(@Nullable Peer dialed) {
+        dialing = false;
+        if (dialed == null) {
+            retryDelayNanos = scheduler.getNanoTime()
+                    - dialedAtNanos
+                    + backoff.nextDelay().toNanos();
+        } else {
+            dialed.hold(PeerStatus.Interest.PRIVATE);
+            peer = dialed;
+            contact = dialed.getContact();
+            failureCount = 0;
+            countFailureAtNanos = scheduler.getNanoTime();
+            backoff.reset();
+            retryDelayNanos = MIN_RETRY_DELAY.toNanos();
+        }
+    }
+
+    void countFailure() {
+        if (scheduler.getNanoTime() >= countFailureAtNanos) {
+            countFailureAtNanos = scheduler.getNanoTime() + FAILURE_COUNT_INTERVAL_NANOS;
+            failureCount = Math.max(failureCount, failureCount + 1);
+        }
+    }
+
+    void resetBackoff() {
+        backoff.reset();
+        retryDelayNanos = 0;
+    }
+
+    void unlink() {
+        if (peer != null) {
+            peer.release(PeerStatus.Interest.PRIVATE);
+            peer = null;
+        }
+    }
+}

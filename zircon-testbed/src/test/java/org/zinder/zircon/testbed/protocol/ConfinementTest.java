@@ -1,0 +1,242 @@
+package org.zinder.zircon.testbed.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.message.ContactNotice;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.model.SizeHistory;
+import org.zinder.zircon.testbed.audit.HostTap;
+import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.impairment.NatKind;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** Nodes without a ring position contact their own color only. Node indexes modulo 4 are colors. */
+class ConfinementTest {
+    private static final Duration JOIN_TIME = Duration.ofSeconds(40);
+
+    private final SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 80);
+    private final Set<SimulatedNode> contacted = new HashSet<>();
+
+    @AfterEach
+    void closeNetwork() {
+        network.close();
+    }
+
+    @Test
+    void readerTakesTheColorOfTheOnlySeedThatAnswersAndReturnsWithoutASeed() {
+        getNodes(0, 1, 3).forEach(SimulatedNode::crash);
+        network.runFor(JOIN_TIME);
+        SimulatedNode reader = createReader();
+        restartAndJoin(reader);
+        assertThat(contacted)
+                .hasSizeBetween(6, 7)
+                .allMatch(node -> node.getMember().color() == Color.BLUE);
+
+        contacted.clear();
+        restartAndJoin(reader);
+        assertThat(contacted)
+                .map(SimulatedNode::getAddress)
+                .hasSize(6)
+                .hasSameElementsAs(
+                        reader.listSavedGuards().stream().map(Contact::address).toList());
+    }
+
+    @Test
+    void seedNamesOnlyHalfOfTheGuards() {
+        SimulatedNode reader = network.createNode(Role.READER);
+        reader.setSeeds(getNodes(0));
+        List<SimulatedNode> firstHops = new ArrayList<>();
+        network.setObserver((sender, receiver, message) -> {
+            if (sender.equals(reader) && message instanceof Message.Request(var _, Query.Route _)) {
+                firstHops.add(receiver);
+            }
+        });
+        restartAndJoin(reader);
+
+        assertThat(firstHops.subList(3, firstHops.size()))
+                .hasSize(3)
+                .map(SimulatedNode::getAddress)
+                .isSubsetOf(
+                        reader.listSavedGuards().stream().map(Contact::address).toList());
+    }
+
+    @Test
+    void readerKeepsTheColorOfASilentIdentifiedSeedAcrossRestarts() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0, 1, 2, 3));
+        getNodes(0, 1, 2, 3).forEach(SimulatedNode::pause);
+        reader.start();
+        network.runFor(Duration.ofSeconds(1));
+        int selectedIndex = Networks.getStatus(reader).color().getIndex();
+        getNodes(0, 1, 2, 3).forEach(SimulatedNode::resume);
+        getNodes(selectedIndex).forEach(SimulatedNode::crash);
+        for (int count = 0; count < 5; count++) {
+            reader.restart();
+            network.runFor(Duration.ofSeconds(12));
+        }
+        assertThat(contacted).isEmpty();
+
+        reader.setIdentifiedSeeds(getNodes(0, 1, 2, 3, 4, 5, 6, 7));
+        restartAndJoin(reader);
+        assertThat(contacted).allMatch(node -> node.getMember().color().getIndex() == selectedIndex);
+    }
+
+    /** The operator has not run the seeds with their own invites. */
+    @Test
+    void wrongSeedColorsInTheInviteLeadToNoSecondColor() {
+        List<Seed> seeds = getNodes(0, 1, 2, 3).stream()
+                .map(node -> new Seed(node.getAddress(), new Seed.Identity(new NodeId(node.getIndex(), 0), Color.RED)))
+                .toList();
+        network.setSettingsOperator(settings -> new NodeSettings(settings.self(), seeds, settings.replicaCount()));
+        List<ChunkKey> keys = Networks.saveChunks(network, network.getNodes().getFirst(), 50);
+        for (int count = 0; count < 8; count++) {
+            SimulatedNode reader = createReader();
+            restartAndJoin(reader);
+            network.partition(List.of(reader), PartitionDirection.BOTH);
+            network.runFor(JOIN_TIME);
+            network.heal();
+            restartAndJoin(reader);
+            assertThat(keys).allMatch(key -> network.fetch(reader, key) instanceof FetchResult.Found);
+        }
+        assertThat(network.drainStatistics().getLinkedFetchCount()).isZero();
+    }
+
+    @Test
+    void readerAnswersNoDial() {
+        SimulatedNode reader = createReader();
+        restartAndJoin(reader);
+        for (int count = 0; count < Color.COUNT; count++) {
+            Host host = network.createNode(Role.VOLUNTEER).startHost();
+            assertThat(network.<Link>runRequest(callback -> host.transport().dial(reader.getAddress(), callback)))
+                    .isNull();
+        }
+    }
+
+    @Test
+    void holePunchesOfAReaderAndTestsOfAnUnreachableVolunteerStayInTheirColor() {
+        List<SimulatedNode> guards = Stream.generate(() -> startVolunteer(NatKind.PORT_RESTRICTED))
+                .limit(12)
+                .toList();
+        network.runFor(JOIN_TIME);
+        SimulatedNode reader = network.createNode(Role.READER);
+        reader.getStateStore()
+                .save(new StateStore.SavedState(
+                        Color.RED,
+                        null,
+                        Stream.concat(guards.stream(), getNodes(0).stream())
+                                .map(guard -> new StateStore.SavedGuard(guard.getContact(), 0))
+                                .toList(),
+                        List.of(),
+                        SizeHistory.UNKNOWN,
+                        null));
+        reader.start();
+        SimulatedNode volunteer = startVolunteer(NatKind.SYMMETRIC);
+        Set<Color> punchColors = new HashSet<>();
+        Set<Color> testColors = new HashSet<>();
+        network.setObserver((_, receiver, message) -> {
+            if (message instanceof Message.Request(var _, Query.Route route)) {
+                if (route.operation() instanceof Operation.PunchHole punch
+                        && punch.dialerAddress().equals(reader.getAddress())) {
+                    punchColors.add(receiver.getMember().color());
+                } else if (route.operation() instanceof Operation.DialBack test
+                        && test.subject().id().equals(volunteer.getMember().id())) {
+                    testColors.add(receiver.getMember().color());
+                }
+            }
+        });
+        network.runFor(Duration.ofMinutes(20));
+
+        assertThat(reader.getLinkedNodes()).contains(guards.get(0), guards.get(4), guards.get(8));
+        assertThat(punchColors).containsExactly(Color.RED);
+        assertThat(testColors).containsExactly(volunteer.getMember().color());
+        assertThat(volunteer.getLinkedNodes()).hasSize(6);
+    }
+
+    @Test
+    void seedThatLiesAboutAJoinersAddressDoesNotGetItSigned() {
+        SimulatedNode seed = network.getNodes().getFirst();
+        seed.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
+            @Override
+            public Message onSend(Link link, Message message) {
+                return message instanceof PeerStatus status
+                        ? new PeerStatus(
+                                status.incarnation(),
+                                status.interest(),
+                                status.reachability(),
+                                seed.getAddress(),
+                                status.uplinkBytesPerSecond(),
+                                status.networkSize(),
+                                status.sizeHistory(),
+                                status.bulletinSequence())
+                        : message;
+            }
+        }));
+        restartAndJoin(seed);
+        SimulatedNode joiner = network.createNode(Role.VOLUNTEER);
+        joiner.setSeeds(List.of(seed));
+        Set<InetSocketAddress> signedAddresses = new HashSet<>();
+        network.setObserver((sender, _, message) -> {
+            if (sender.equals(joiner) && message instanceof ContactNotice notice && notice.addressProof() != null) {
+                signedAddresses.add(notice.address());
+            }
+        });
+        joiner.start();
+        network.runUntilReady(Networks.JOIN_TIMEOUT);
+
+        assertThat(signedAddresses).containsExactly(joiner.getAddress());
+    }
+
+    private SimulatedNode startVolunteer(NatKind natKind) {
+        SimulatedNode node = network.createNode(
+                Role.VOLUNTEER, network.getNodes().getFirst().getConditions().withNat(natKind));
+        node.start();
+        return node;
+    }
+
+    private SimulatedNode createReader() {
+        SimulatedNode reader = network.createNode(Role.READER);
+        network.setObserver((sender, receiver, _) -> {
+            if (sender.equals(reader)) {
+                contacted.add(receiver);
+            }
+        });
+        return reader;
+    }
+
+    private void restartAndJoin(SimulatedNode node) {
+        node.restart();
+        network.runFor(JOIN_TIME);
+        assertThat(Networks.getStatus(node).ready()).isTrue();
+    }
+
+    private List<SimulatedNode> getNodes(int... indexes) {
+        return IntStream.of(indexes).mapToObj(network.getNodes()::get).toList();
+    }
+}
