@@ -17,7 +17,8 @@ import picocli.CommandLine.Spec;
 /** {@code zircon audit}. */
 @Command(
         description = "Measure what members and seized nodes learn, on simulated networks and local clusters of its"
-                + " own. Exits with 1 if a figure exceeds its limit, or its control does not.",
+                + " own. Repeats an experiment until chance cannot decide its result. Exits with 1 unless each"
+                + " figure is within its limit and its control is not.",
         sortOptions = false)
 @SuppressWarnings("NullAway.Init")
 final class AuditCommand implements Callable<Integer> {
@@ -56,9 +57,9 @@ final class AuditCommand implements Callable<Integer> {
         int failureCount = 0;
         for (Experiment experiment : experiments) {
             output.printf("%n%s%n", experiment).flush();
-            for (Finding finding : experiment.run(options)) {
+            for (Finding finding : experiment.runUntilConclusive(options)) {
                 output.println(finding.formatRow());
-                failureCount += finding.isPassed() ? 0 : 1;
+                failureCount += finding.isPassed() && finding.isConclusive() ? 0 : 1;
             }
         }
         output.flush();

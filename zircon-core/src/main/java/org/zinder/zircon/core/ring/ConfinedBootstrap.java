@@ -2,12 +2,14 @@ package org.zinder.zircon.core.ring;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.Dialer;
@@ -21,8 +23,9 @@ import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
 
 /**
- * Finds the network for a node that may contact its own color only ({@code unlinkable}). It dials one seed at a time. A
- * new reader takes the color of the first that answers, and afterwards needs a seed only while her guards are silent.
+ * Finds the network for a node that may contact its own color only ({@code unlinkable}). Seeds of unknown color
+ * are dialed one at a time. A new reader takes the color of the first that answers, and afterwards
+ * needs a seed only while her guards are silent.
  */
 final class ConfinedBootstrap {
     /** A single peer may answer every lookup with nothing. */
@@ -30,6 +33,14 @@ final class ConfinedBootstrap {
 
     /** Saved guards, or the guards that a seed names, get this long to answer. */
     private static final Duration MIN_ROUND_INTERVAL = Duration.ofSeconds(2);
+
+    /**
+     * After this long, further seeds of the same color are dialed beside a silent one. A live seed nearly always answers
+     * sooner, which matters if the listed colors are wrong.
+     */
+    private static final Duration SEED_HEDGE_DELAY = Duration.ofMillis(2500);
+
+    private static final int HEDGED_SEED_COUNT = 3;
 
     private final Host host;
     private final PeerTable peers;
@@ -41,7 +52,7 @@ final class ConfinedBootstrap {
     private final KnownPeers verifiedPeers = new KnownPeers();
     private @Nullable Seed entrySeed;
     private boolean colorPending;
-    private boolean dialingSeed;
+    private int openSeedDialCount;
     private int failedRoundCount;
 
     /** {@code stateListener} runs after a change of {@link #getEntrySeed}. */
@@ -101,10 +112,10 @@ final class ConfinedBootstrap {
             backoff.reset();
             return;
         }
-        if (!dialingSeed) {
+        if (openSeedDialCount == 0) {
             List<Seed> candidates = new ArrayList<>(listDialableSeeds());
             Collections.shuffle(candidates, host.random());
-            dialNextSeed(candidates.iterator());
+            dialSeeds(new ArrayDeque<>(candidates), 1);
         }
         // The entry seed has this node's address already, and the other known peers do not.
         if (failedRoundCount++ > 0) {
@@ -130,26 +141,35 @@ final class ConfinedBootstrap {
                 : Stream.concat(Stream.of(entry), ofOwnColor).distinct().toList();
     }
 
-    private void dialNextSeed(Iterator<Seed> candidates) {
-        dialingSeed = candidates.hasNext();
-        if (!dialingSeed) {
-            return;
+    private void dialSeeds(Deque<Seed> candidates, int count) {
+        for (int index = 0; index < count && !candidates.isEmpty(); index++) {
+            Seed seed = candidates.removeFirst();
+            Cancellable hedge = host.scheduler()
+                    .schedule(
+                            SEED_HEDGE_DELAY,
+                            () -> dialSeeds(candidates, seed.identity() == null ? 0 : HEDGED_SEED_COUNT));
+            openSeedDialCount++;
+            dialer.dial(seed.address(), peer -> {
+                openSeedDialCount--;
+                hedge.cancel();
+                if (peer == null) {
+                    dialSeeds(candidates, 1);
+                } else {
+                    candidates.clear();
+                    onSeedLinked(seed.address(), peer);
+                }
+            });
         }
-        InetSocketAddress address = candidates.next().address();
-        dialer.dial(address, peer -> {
-            if (peer == null) {
-                dialNextSeed(candidates);
-                return;
-            }
-            dialingSeed = false;
-            if (colorPending) {
-                colorPending = false;
-                entrySeed = new Seed(address, Seed.Identity.of(peer.getMember()));
-                applyEntryColor();
-                rememberVerified(peer.getContact());
-            }
-            holdEntryLink(peer);
-        });
+    }
+
+    private void onSeedLinked(InetSocketAddress address, Peer peer) {
+        if (colorPending) {
+            colorPending = false;
+            entrySeed = new Seed(address, Seed.Identity.of(peer.getMember()));
+            applyEntryColor();
+            rememberVerified(peer.getContact());
+        }
+        holdEntryLink(peer);
     }
 
     private void applyEntryColor() {

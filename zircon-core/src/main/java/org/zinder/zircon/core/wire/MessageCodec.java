@@ -23,7 +23,7 @@ public final class MessageCodec {
     private static final int TUNNEL_FRAME = 4;
     private static final int TUNNEL_CLOSE = 5;
     private static final int PEER_STATUS = 6;
-    private static final int CONTACT_NOTICE = 16;
+    private static final int CONTACT_NOTICE = 14;
     private static final int STORAGE_NOTICE = 7;
     private static final int BULLETIN_GET = 12;
     private static final int BULLETIN_COPY = 13;

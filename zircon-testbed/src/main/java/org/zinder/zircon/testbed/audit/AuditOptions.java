@@ -20,6 +20,10 @@ public record AuditOptions(int nodeCount, int trialCount, long seed, NetworkProf
         requireRange("--trials", trialCount, MIN_TRIAL_COUNT);
     }
 
+    AuditOptions withSeed(long otherSeed) {
+        return new AuditOptions(nodeCount, trialCount, otherSeed, profile, threadCount);
+    }
+
     private static void requireRange(String option, int count, int minCount) {
         if (count < minCount || count > MAX_COUNT) {
             throw new IllegalArgumentException(

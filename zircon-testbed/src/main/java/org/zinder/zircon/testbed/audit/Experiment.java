@@ -1,6 +1,8 @@
 package org.zinder.zircon.testbed.audit;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
@@ -17,6 +19,22 @@ public enum Experiment {
     GUARDS,
     REAL_LINKING,
     SEIZURE;
+
+    private static final int MAX_RUN_COUNT = 32;
+    private static final long SEED_STEP = 1_000;
+
+    /** Repeats the experiment on new networks and pools the trials, until every figure is conclusive or runs are exhausted. */
+    public List<Finding> runUntilConclusive(AuditOptions options) throws IOException, InterruptedException {
+        List<Finding> pooled = new ArrayList<>(run(options));
+        for (int runIndex = 1;
+                runIndex < MAX_RUN_COUNT && !pooled.stream().allMatch(Finding::isConclusive);
+                runIndex++) {
+            Iterator<Finding> added =
+                    run(options.withSeed(options.seed() + runIndex * SEED_STEP)).iterator();
+            pooled.replaceAll(finding -> finding.addTrials(added.next()));
+        }
+        return pooled;
+    }
 
     public List<Finding> run(AuditOptions options) throws IOException, InterruptedException {
         return switch (this) {

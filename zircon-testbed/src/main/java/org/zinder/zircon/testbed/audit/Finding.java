@@ -23,13 +23,29 @@ public record Finding(
         return limit == null || (measured.value() <= limit && control != null && control.value() > limit);
     }
 
+    /** Whether sampling error is too small to move the figure or its control across the limit. */
+    public boolean isConclusive() {
+        return limit == null
+                || (measured.differsSignificantlyFrom(limit)
+                        && control != null
+                        && control.differsSignificantlyFrom(limit));
+    }
+
+    Finding addTrials(Finding other) {
+        return new Finding(
+                description,
+                measured.addTrials(other.measured),
+                limit,
+                control == null || other.control == null ? null : control.addTrials(other.control));
+    }
+
     public static String formatHeader() {
         return formatColumns("result", "measured", "trials", "limit", "control", "figure");
     }
 
     public String formatRow() {
         return formatColumns(
-                limit == null ? "-" : isPassed() ? "pass" : "FAIL",
+                limit == null ? "-" : !isConclusive() ? "UNSURE" : isPassed() ? "pass" : "FAIL",
                 Share.formatPercent(measured.value()),
                 Long.toString(measured.trialCount()),
                 limit == null ? "-" : Share.formatPercent(limit),

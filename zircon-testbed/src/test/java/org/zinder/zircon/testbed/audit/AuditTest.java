@@ -59,6 +59,14 @@ class AuditTest {
     }
 
     @Test
+    void figureNearItsLimitIsConclusiveOnlyWithEnoughTrials() {
+        Finding run = new Finding("", Share.of(5_900, 10_000), 0.6, Share.of(1_000, 1_000));
+
+        assertThat(run.isConclusive()).isFalse();
+        assertThat(run.addTrials(run).addTrials(run).isConclusive()).isTrue();
+    }
+
+    @Test
     void classifierFindsTheInformativeFeatureAndDoesNotLearnNoise() {
         SplittableRandom random = new SplittableRandom(1);
         List<Sample> noise = new ArrayList<>();
