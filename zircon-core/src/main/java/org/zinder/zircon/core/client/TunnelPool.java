@@ -205,7 +205,8 @@ final class TunnelPool implements Tunnel.Listener {
     /** The responsive guard with the fewest tunnels that are free for a new file. */
     private @Nullable Peer selectGuard() {
         List<Peer> guards = new ArrayList<>(tunnels.listLinkedGuards());
-        guards.removeIf(Peer::isSuspected);
+        guards.removeIf(guard ->
+                guard.isSuspected() || Collections.frequency(buildingGuards, guard) >= MAX_FREE_TUNNELS_PER_GUARD);
         Collections.shuffle(guards, host.random());
         return guards.stream().min(Comparator.comparingInt(this::getGuardRank)).orElse(null);
     }

@@ -18,6 +18,7 @@ import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -53,6 +54,7 @@ final class ConfinedBootstrap {
     private @Nullable Seed entrySeed;
     private boolean colorPending;
     private int openSeedDialCount;
+    private @Nullable Member respondingSeed;
     private int failedRoundCount;
 
     /** {@code stateListener} runs after a change of {@link #getEntrySeed}. */
@@ -100,6 +102,9 @@ final class ConfinedBootstrap {
     }
 
     void onPeerChanged(Peer peer) {
+        if (entrySeed == null && colorPending) {
+            respondingSeed = peer.getMember();
+        }
         if (peers.isConfined() && !peer.isOnRing() && failedRoundCount == 0) {
             alarm.runWithin(MIN_ROUND_INTERVAL);
         }
@@ -152,11 +157,16 @@ final class ConfinedBootstrap {
             dialer.dial(seed.address(), peer -> {
                 openSeedDialCount--;
                 hedge.cancel();
-                if (peer == null) {
-                    dialSeeds(candidates, 1);
-                } else {
+                if (peer != null) {
                     candidates.clear();
                     onSeedLinked(seed.address(), peer);
+                } else if (entrySeed == null && respondingSeed != null) {
+                    // The link closed before the seed's status arrived, but the seed was not silent.
+                    candidates.clear();
+                    entrySeed = new Seed(seed.address(), Seed.Identity.of(respondingSeed));
+                    applyEntryColor();
+                } else {
+                    dialSeeds(candidates, 1);
                 }
             });
         }

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,7 +149,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
                     state.bulletin() instanceof Opaque signed
                             ? Base64.getEncoder().encodeToString(signed.getBytes())
                             : "",
-                    Stream.ofNullable(state.entrySeed()).map(StoredSeed::from).toList(),
+                    state.entrySeed() instanceof Seed seed ? List.of(StoredSeed.from(seed)) : List.of(),
                     state.guards().stream()
                             .map(guard -> StoredContact.from(guard.contact()))
                             .toList(),

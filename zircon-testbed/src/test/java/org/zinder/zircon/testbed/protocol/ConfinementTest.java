@@ -129,6 +129,24 @@ class ConfinementTest {
     }
 
     @Test
+    void seedThatCompletesAHandshakeAndClosesTheLinkDecidesTheColor() {
+        Set<Integer> dialedSeedIndexes = new HashSet<>();
+        for (SimulatedNode seed : getNodes(0, 1, 2, 3)) {
+            seed.crash();
+            seed.startHost().transport().listen(link -> {
+                if (link.getRemoteMember().role() == Role.READER) {
+                    dialedSeedIndexes.add(seed.getIndex());
+                }
+                link.close();
+            });
+        }
+        network.addNode(Role.READER);
+        network.runFor(JOIN_TIME);
+
+        assertThat(dialedSeedIndexes).hasSize(1);
+    }
+
+    @Test
     void readerAnswersNoDial() {
         SimulatedNode reader = createReader();
         restartAndJoin(reader);

@@ -28,17 +28,16 @@ class FetchTest {
     /** The seeds have one color and are identified, as in the invites of a new network. */
     @Test
     void firstTimeReadersFetchWithinTenSecondsWhenOneSeedOfFourIsLive() {
-        assertFirstFetches(Color.COUNT, SimulatedNode::setIdentifiedSeeds, Duration.ofSeconds(10));
+        assertFirstFetches(Color.COUNT, SimulatedNode::setIdentifiedSeeds, Duration.ZERO);
     }
 
     @Test
     void eachSilentSeedOfUnknownColorCostsOneDialTimeout() {
-        assertFirstFetches(
-                1, SimulatedNode::setSeeds, Duration.ofSeconds(10).plus(Transport.DIAL_TIMEOUT.multipliedBy(3)));
+        assertFirstFetches(1, SimulatedNode::setSeeds, Transport.DIAL_TIMEOUT.multipliedBy(3));
     }
 
     private static void assertFirstFetches(
-            int seedIndexStep, BiConsumer<SimulatedNode, List<SimulatedNode>> seedSetter, Duration timeout) {
+            int seedIndexStep, BiConsumer<SimulatedNode, List<SimulatedNode>> seedSetter, Duration fetchDelay) {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.MIXED, 100)) {
             ChunkKey key = Networks.saveChunks(network, network.getNodes().getLast(), 1)
                     .getFirst();
@@ -56,8 +55,9 @@ class FetchTest {
                 seedSetter.accept(reader, seeds);
                 reader.start();
                 ChunkSession session = reader.getProtocolNode().openSession();
+                network.runFor(fetchDelay);
                 session.fetch(key, ChunkSession.Urgency.BULK, results::add);
-                network.runFor(timeout);
+                network.runFor(Duration.ofSeconds(10));
                 assertThat(results).hasSize(readerCount).allMatch(FetchResult.Found.class::isInstance);
             }
         }
