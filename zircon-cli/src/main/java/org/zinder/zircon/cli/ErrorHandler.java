@@ -1,5 +1,7 @@
 package org.zinder.zircon.cli;
 
+import java.nio.file.Path;
+import org.zinder.zircon.node.files.FileErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -55,7 +57,7 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
         }
         return switch (exception) {
             case CommandException failure -> failure;
-            case NoSuchFileException failure -> describeBadPath(failure, "no such file or directory");
+            case NoSuchFileException failure -> describeMissingPath(failure);
             case AccessDeniedException failure -> describeBadPath(failure, "permission denied");
             case NotDirectoryException failure -> describeBadPath(failure, "not a directory");
             case FileAlreadyExistsException failure -> describeBadPath(failure, "already exists");
@@ -65,6 +67,15 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
                 new CommandException(
                         ExitCode.FAILURE, "internal error: " + exception + " (ZIRCON_DEBUG=1 prints the stack trace)");
         };
+    }
+
+    private static CommandException describeMissingPath(NoSuchFileException exception) {
+        try {
+            FileErrors.requireNoDanglingLink(Path.of(String.valueOf(exception.getFile())));
+            return describeBadPath(exception, "no such file or directory");
+        } catch (IOException danglingLink) {
+            return new CommandException(ExitCode.BAD_INPUT, getMessage(danglingLink));
+        }
     }
 
     private static CommandException describeBadPath(FileSystemException exception, String defaultReason) {

@@ -1,5 +1,6 @@
 package org.zinder.zircon.cli;
 
+import org.zinder.zircon.node.files.FileErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +64,7 @@ final class PlotCommand implements Callable<Integer> {
         String problem =
                 file + " is not a report of 'zircon simulate --json' in format " + SimulationReport.FORMAT_VERSION;
         try {
-            JsonNode report = JsonMapper.shared().readTree(Files.readAllBytes(file));
+            JsonNode report = JsonMapper.shared().readTree(FileErrors.callWithPath(file, () -> Files.readAllBytes(file)));
             if (report.path("formatVersion").asInt(0) != SimulationReport.FORMAT_VERSION) {
                 throw new CommandException(ExitCode.BAD_INPUT, problem);
             }

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.client;
 
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -50,9 +51,13 @@ public final class Downloader {
      * the published name, which never replaces anything, since the publisher chose it. Returns once the result is durable.
      */
     public Result download(LinkTarget requested, Path output) throws IOException {
+        FileErrors.requireNoDanglingLink(output);
         LinkTarget target = client.resolveLink(requested);
         boolean usesPublishedName = Files.isDirectory(output);
         try (StagingDirectory staging = new StagingDirectory(getParent(output), target)) {
+            if (!usesPublishedName && !staging.supportsName(String.valueOf(output.getFileName()))) {
+                throw new IllegalArgumentException(output + ": the file system cannot hold this name");
+            }
             long verifiedBytes = verifyPartialFile(staging);
             // The last byte is requested again because a range that starts at the end of the file is invalid.
             long offset = Math.max(0, verifiedBytes - 1);

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.client;
 
+import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -23,11 +24,8 @@ final class ResumeFile {
 
     @Nullable
     String readToken() throws IOException {
-        try {
-            return Files.readString(path).strip();
-        } catch (NoSuchFileException e) {
-            return null;
-        }
+        // A damaged token only makes the upload start over.
+        return SmallFiles.readIfPresent(path).map(String::strip).filter(token -> token.matches("[\\w-]{1,1024}")).orElse(null);
     }
 
     void writeToken(String token) throws IOException {
@@ -38,6 +36,14 @@ final class ResumeFile {
     void delete() throws IOException {
         if (Files.exists(path)) {
             Files.delete(path);
+        }
+    }
+
+    void deleteIfPossible() {
+        try {
+            delete();
+        } catch (IOException ignored) {
+            // Failing would lose the link of a finished upload.
         }
     }
 }

@@ -91,12 +91,21 @@ final class StagingDirectory implements AutoCloseable {
     }
 
     /** Whether the destination's file system can hold a file of this name. */
-    boolean supportsName(String name) {
+    boolean supportsName(String name) throws IOException {
         try {
-            Files.delete(Files.createFile(LocalFiles.resolveChild(path, name)));
+            probeName(name);
             return true;
-        } catch (IOException e) {
-            return e instanceof FileAlreadyExistsException;
+        } catch (IOException refusal) {
+            // Throws if the cause is not the name but, for example, a full disk.
+            probeName("probe");
+            return false;
+        }
+    }
+
+    private void probeName(String name) throws IOException {
+        Path probe = LocalFiles.resolveChild(path, name);
+        if (!Files.exists(probe, NOFOLLOW_LINKS)) {
+            Files.delete(Files.createDirectory(probe));
         }
     }
 
@@ -125,7 +134,6 @@ final class StagingDirectory implements AutoCloseable {
                 checksumLog.finishBlock();
                 return;
             }
-            Files.deleteIfExists(path.resolve(LOG_NAME));
         }
         for (int attemptCount = 1; !tryDelete() && attemptCount < MAX_DELETE_ATTEMPTS; attemptCount++) {
             LockSupport.parkNanos(DELETE_RETRY_DELAY.toNanos());
@@ -135,7 +143,7 @@ final class StagingDirectory implements AutoCloseable {
     /** FUSE and NFS keep a deleted file under another name until they have processed its closing. */
     private boolean tryDelete() {
         try {
-            Files.deleteIfExists(path);
+            LocalFiles.deleteRecursively(path);
             return true;
         } catch (IOException e) {
             return false;

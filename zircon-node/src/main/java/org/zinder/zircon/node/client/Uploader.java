@@ -43,7 +43,7 @@ public final class Uploader {
             Attempt attempt = new Attempt(source, resumeFile);
             try {
                 FileLink link = attempt.publish();
-                resumeFile.delete();
+                resumeFile.deleteIfPossible();
                 return link;
             } catch (TransferException e) {
                 if (e.getReason() == TransferException.Reason.CONTENT_CHANGED && attempt.initialToken != null) {

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.config;
 
+import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -32,13 +33,11 @@ final class ConfigFile {
 
     /** Returns the keys that {@code file} sets. A missing file sets none. */
     static Map<ConfigKey, Setting> read(Path file) throws IOException {
-        if (!Files.exists(file)) {
-            return Map.of();
-        }
-        if (Files.size(file) > MAX_SIZE_BYTES) {
+        String text = SmallFiles.readIfPresent(file).orElse("");
+        if (text.length() > MAX_SIZE_BYTES) {
             throw new ConfigException(file + " exceeds the limit of " + MAX_SIZE_BYTES + " bytes");
         }
-        return new ConfigFile(file, new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "")).parseSettings();
+        return new ConfigFile(file, text.replace("\uFEFF", "")).parseSettings();
     }
 
     /** Writes every key with its description. Keys without an entry in {@code values} are commented out. */

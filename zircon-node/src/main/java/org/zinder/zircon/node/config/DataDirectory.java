@@ -1,5 +1,7 @@
 package org.zinder.zircon.node.config;
 
+import java.util.regex.Pattern;
+import org.zinder.zircon.node.files.SmallFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -10,6 +12,9 @@ import org.zinder.zircon.node.identity.Invite;
 
 /** The layout of a node's data directory, as described in {@code docs/formats/data-directory.md}. */
 public record DataDirectory(Path path) {
+    private static final Pattern API_URL = Pattern.compile("http://([\\w.-]+|\\[[\\w:.%]+]):\\d{1,5}");
+    private static final Pattern API_TOKEN = Pattern.compile("\\p{Print}{1,4096}");
+
     /** {@code $ZIRCON_DATA_DIR}, else {@code zircon} in the platform's directory for application data. */
     public static Path getDefaultPath() {
         return SystemPaths.findVariable("ZIRCON_DATA_DIR")
@@ -34,13 +39,21 @@ public record DataDirectory(Path path) {
         if (!DirectoryLock.isHeld(path)) {
             return Optional.empty();
         }
-        try {
-            URI url = URI.create(Files.readString(getApiUrlFile()).strip());
-            return Optional.of(
-                    new ApiEndpoint(url, Files.readString(getApiTokenFile()).strip()));
-        } catch (NoSuchFileException stillStarting) {
+        Optional<String> url = SmallFiles.readIfPresent(getApiUrlFile()).map(String::strip);
+        if (url.isEmpty()) {
             return Optional.empty();
         }
+        if (!API_URL.matcher(url.get()).matches()) {
+            throw new ConfigException(getApiUrlFile() + " is damaged; restart the node, which writes it again");
+        }
+        String token = findApiToken().orElseThrow(() ->
+                new ConfigException(getApiTokenFile() + " is missing or damaged; restart the node, which writes a new token"));
+        return Optional.of(new ApiEndpoint(URI.create(url.get()), token));
+    }
+
+    /** Returns empty if the file is missing or damaged. */
+    Optional<String> findApiToken() throws IOException {
+        return SmallFiles.readIfPresent(getApiTokenFile()).map(String::strip).filter(API_TOKEN.asMatchPredicate());
     }
 
     /** Throws if the directory holds another invite, since its chunks and guards belong to one identity. */

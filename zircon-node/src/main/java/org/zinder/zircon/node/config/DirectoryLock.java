@@ -1,5 +1,7 @@
 package org.zinder.zircon.node.config;
 
+import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.Closeable;
@@ -49,7 +51,8 @@ final class DirectoryLock implements Closeable {
     }
 
     static boolean isHeld(Path directory) throws IOException {
-        if (!Files.exists(directory.resolve(FILE_NAME))) {
+        FileErrors.requireDirectoryOrAbsent(directory);
+        if (!SmallFiles.isPresent(directory.resolve(FILE_NAME))) {
             return false;
         }
         Path file = directory.toRealPath().resolve(FILE_NAME);

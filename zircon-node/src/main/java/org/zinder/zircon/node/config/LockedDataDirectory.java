@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.config;
 
+import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.Closeable;
@@ -44,7 +45,7 @@ public final class LockedDataDirectory implements Closeable {
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new ConfigException("data directory " + path + " is a file; choose another --data-dir");
         }
-        if (inviteFile == null && Files.notExists(layout.getInviteFile())) {
+        if (inviteFile == null && !SmallFiles.isPresent(layout.getInviteFile())) {
             throw new ConfigException("data directory " + path + " has no invite yet; pass one with --invite FILE");
         }
         Invite invite = Invite.read(inviteFile != null ? inviteFile : layout.getInviteFile());
@@ -97,10 +98,14 @@ public final class LockedDataDirectory implements Closeable {
     }
 
     private void checkFormatVersion() throws IOException {
-        if (Files.notExists(layout.getVersionFile())) {
+        if (!SmallFiles.isPresent(layout.getVersionFile())) {
             writeLine(layout.getVersionFile(), FORMAT_VERSION);
         }
-        String version = Files.readString(layout.getVersionFile()).strip();
+        String version = SmallFiles.readIfPresent(layout.getVersionFile()).orElse("").strip();
+        if (!version.matches("[1-9]\\d{0,8}")) {
+            throw new ConfigException(layout.getVersionFile() + " is damaged: expected a version number; delete it,"
+                    + " unless a newer release has used this data directory");
+        }
         if (!version.equals(FORMAT_VERSION)) {
             throw new ConfigException("data directory " + layout.path() + " has format version '" + version
                     + "', but this release reads version " + FORMAT_VERSION + "; upgrade zircon");
@@ -118,7 +123,7 @@ public final class LockedDataDirectory implements Closeable {
 
     private String loadOrCreateToken() throws IOException {
         Path file = layout.getApiTokenFile();
-        String token = Files.exists(file) ? Files.readString(file).strip() : "";
+        String token = layout.findApiToken().orElse("");
         if (token.isEmpty()) {
             token = ApiEndpoint.generateToken();
             writeLine(file, token);

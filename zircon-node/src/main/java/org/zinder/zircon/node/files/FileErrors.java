@@ -1,5 +1,9 @@
 package org.zinder.zircon.node.files;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -37,6 +41,24 @@ public final class FileErrors {
             action.run();
             return path;
         });
+    }
+
+    /** Throws if {@code path} leads through a symbolic link whose target is missing, such as an unmounted disk. */
+    public static void requireNoDanglingLink(Path path) throws IOException {
+        for (Path prefix = path; prefix != null; prefix = prefix.getParent()) {
+            if (Files.isSymbolicLink(prefix) && Files.notExists(prefix)) {
+                throw new NoSuchFileException(
+                        prefix.toString(), null, "a symbolic link to " + Files.readSymbolicLink(prefix) + ", which does not exist");
+            }
+        }
+    }
+
+    /** Throws if something else has the name {@code directory}, which the JDK would report as "already exists". */
+    public static void requireDirectoryOrAbsent(Path directory) throws IOException {
+        requireNoDanglingLink(directory);
+        if (Files.exists(directory) && !Files.isDirectory(directory)) {
+            throw new NotDirectoryException(directory.toString());
+        }
     }
 
     /** Adds {@code path} to the errors of {@code output}. */

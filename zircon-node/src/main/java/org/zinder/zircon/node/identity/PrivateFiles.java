@@ -1,5 +1,9 @@
 package org.zinder.zircon.node.identity;
 
+import org.zinder.zircon.node.files.SmallFiles;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.FileSystemException;
+import java.nio.file.AccessDeniedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -28,6 +32,7 @@ public final class PrivateFiles {
             return;
         }
         createDirectories(parent);
+        FileErrors.requireDirectoryOrAbsent(absolute);
         Files.createDirectories(absolute, getAttributes(absolute, "rwx------"));
         syncDirectory(parent);
     }
@@ -38,10 +43,11 @@ public final class PrivateFiles {
                 file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), getAttributes(file, "rw-------"));
     }
 
-    /** Replaces {@code file}, so that after a crash or a power loss it holds either its old or its new contents. */
+    /** Replaces {@code file}, so that after a crash or a power loss it holds either its old or its new contents. A symbolic link is kept, and its target is replaced. */
     public static void replace(Path file, byte[] contents) throws IOException {
-        Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-        Path temporary = Files.createTempFile(directory, ".", ".tmp", getAttributes(file, "rw-------"));
+        Path target = SmallFiles.isPresent(file) ? file.toRealPath() : file.toAbsolutePath();
+        Path directory = Objects.requireNonNull(target.getParent());
+        Path temporary = createTemporaryFile(directory);
         try {
             try (FileChannel channel = openForWriting(temporary)) {
                 ByteBuffer buffer = ByteBuffer.wrap(contents);
@@ -50,7 +56,7 @@ public final class PrivateFiles {
                 }
                 FileErrors.runWithPath(file, () -> channel.force(true));
             }
-            Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporary);
         }
@@ -64,6 +70,19 @@ public final class PrivateFiles {
             try (FileChannel channel = FileChannel.open(directory)) {
                 FileErrors.runWithPath(directory, () -> channel.force(true));
             }
+        }
+    }
+
+    /** Errors name {@code directory}, since the user has never seen the temporary name. */
+    private static Path createTemporaryFile(Path directory) throws IOException {
+        try {
+            return Files.createTempFile(directory, ".", ".tmp", getAttributes(directory, "rw-------"));
+        } catch (AccessDeniedException e) {
+            throw new AccessDeniedException(directory.toString(), null, "the directory is not writable");
+        } catch (NoSuchFileException e) {
+            throw new NoSuchFileException(directory.toString(), null, "no such directory");
+        } catch (FileSystemException e) {
+            throw new FileSystemException(directory.toString(), null, e.getReason());
         }
     }
 

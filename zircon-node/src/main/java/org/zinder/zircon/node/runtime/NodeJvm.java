@@ -13,6 +13,9 @@ public final class NodeJvm {
     /** A Java argument file, which {@code bin/zircon} reads too. */
     private static final String OPTIONS_RESOURCE = "node.options";
 
+    /** Where native libraries are found or extracted. */
+    private static final List<String> INHERITED_PROPERTIES = List.of("java.io.tmpdir", "java.library.path", "org.sqlite.lib.path");
+
     private NodeJvm() {}
 
     /** Uses this process's runtime and class path. {@code extraOptions}, such as a larger heap, take precedence. */
@@ -21,6 +24,9 @@ public final class NodeJvm {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readOptions());
+        INHERITED_PROPERTIES.stream()
+                .filter(name -> System.getProperty(name) != null)
+                .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
         command.addAll(extraOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClassName));
         command.addAll(arguments);

@@ -93,10 +93,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
     public static QuicTransport bind(
             EventLoop eventLoop, InetSocketAddress listenAddress, Credentials credentials, TransportOptions options)
             throws IOException {
-        if (!Quic.isAvailable()) {
-            throw new IOException(
-                    "the native QUIC library cannot be loaded on this platform", Quic.unavailabilityCause());
-        }
+        QuicLibrary.requireLoaded();
         Channel socket = UdpSockets.bind(eventLoop, listenAddress);
         Future<QuicTransport> transport = eventLoop
                 .submit(() -> new QuicTransport(socket, credentials, options).start())

@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.cluster;
 
+import org.zinder.zircon.node.files.SmallFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -40,8 +41,8 @@ public record ClusterDirectory(Path path) {
         }
     }
 
-    void requireCluster() {
-        if (!Files.exists(getStateFile())) {
+    void requireCluster() throws IOException {
+        if (!SmallFiles.isPresent(getStateFile())) {
             throw new IllegalArgumentException(
                     path + " holds no cluster (cluster.json is missing); run 'zircon cluster up' first");
         }

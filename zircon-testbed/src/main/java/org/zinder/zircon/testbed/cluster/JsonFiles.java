@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.cluster;
 
+import org.zinder.zircon.node.files.FileErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +18,11 @@ public final class JsonFiles {
     /** Throws {@link IllegalArgumentException} if {@code file} is malformed or its {@code version} field differs. */
     public static <T> T read(Path file, Class<T> type, int expectedVersion) throws IOException {
         try {
-            JsonNode tree = MAPPER.readTree(Files.readAllBytes(file));
+            JsonNode tree = MAPPER.readTree(FileErrors.callWithPath(file, () -> Files.readAllBytes(file)));
             int version = tree.path("version").asInt(0);
+            if (version == 0) {
+throw new IllegalArgumentException(file + " is malformed: it has no version field");
+}
             if (version != expectedVersion) {
                 throw new IllegalArgumentException(
                         file + " has format version " + version + ", expected " + expectedVersion);
