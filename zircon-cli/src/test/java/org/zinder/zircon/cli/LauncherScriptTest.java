@@ -1,5 +1,8 @@
 package org.zinder.zircon.cli;
 
+import java.util.stream.Stream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -98,6 +101,42 @@ class LauncherScriptTest {
         environment.putAll(Map.of("LC_ALL", "", "LC_CTYPE", "", "LANG", language, "LC_TIME", timeLocale));
 
         assertThat(runLauncher(checkout.resolve("bin/zircon"))).contains("LC_ALL=" + expectedOverride);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void archiveBelongsToRootAndHasNoDeadLink() throws Exception {
+        runShell("cp -R \"$1\"/{bin,docs,journal,packaging,LICENSE,*.md} .", Path.of("..").toAbsolutePath().toString());
+        Path programs = directory.resolve("jdk-25/bin");
+        writeFile(programs.resolve("jdeps"), "#!/bin/sh\n");
+        writeFile(programs.resolve("jlink"), "#!/bin/bash\nmkdir -p \"${!#}/bin\" && cp \"${0%/*}/java\" \"${!#}/bin\"\n");
+        runLauncher(checkout.resolve("bin/zircon"));
+        // As root, the stub gives one file the owner that all files have when another user builds the archive.
+        writeFile(programs.resolve("java"), """
+                #!/bin/bash
+                for option; do
+                  if [[ $option == -XX:AOTCacheOutput=* ]]; then touch "${option#*=}"; chown -f 1234 "${option#*=}"; fi
+                done
+                echo zircon 1
+                """);
+
+        String archive = runLauncher(checkout.resolve("bin/package")).getLast();
+
+        assertThat(runShell("tar --numeric-owner -tvf \"$1\"", archive)).isNotEmpty().allMatch(line -> line.contains(" 0/0 "));
+        runShell("mkdir unpacked && tar -xf \"$1\" -C unpacked", archive);
+        try (Stream<Path> paths = Files.walk(checkout.resolve("unpacked"))) {
+            assertThat(paths.filter(path -> path.toString().endsWith(".md"))).isNotEmpty().allSatisfy(page -> {
+                Matcher link = Pattern.compile("]\\(([\\w./-]+)[#)]").matcher(Files.readString(page));
+                assertThat(link.results()).allSatisfy(result -> assertThat(page.resolveSibling(result.group(1))).exists());
+            });
+        }
+    }
+
+    private List<String> runShell(String script, String argument) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder("bash", "-c", script, "bash", argument).directory(checkout.toFile()).redirectErrorStream(true).start();
+        List<String> output = process.inputReader().lines().toList();
+        assertThat(process.waitFor()).as("%s", output).isZero();
+        return output;
     }
 
     private List<String> runLauncher(Path script) throws IOException, InterruptedException {

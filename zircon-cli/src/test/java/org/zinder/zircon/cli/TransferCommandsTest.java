@@ -203,6 +203,13 @@ class TransferCommandsTest {
                 .containsExactly(".git/config", "a.txt", "b.tmp");
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void fullOutputDeviceIsNamed() throws Exception {
+        String link = runProcess("text", "put", "-", "--data-dir", publisherDirectory).getOutput();
+        assertFailure(1, "/dev/full: No space left", "get", link, "-o", "/dev/full");
+    }
+
     private Outcome runRedirected(String redirection, String... arguments) throws Exception {
         ProcessBuilder builder = createProcessBuilder(arguments);
         builder.command().addAll(0, List.of("sh", "-c", "exec \"$@\" " + redirection, "sh"));

@@ -23,6 +23,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
 final class ConfigFile {
     static final int MAX_SIZE_BYTES = 64 * 1024;
 
+    private static final int MAX_QUOTED_LENGTH = 60;
+
     private final Path file;
     private final String text;
 
@@ -78,8 +80,9 @@ final class ConfigFile {
             return new TomlMapper().readTree(text);
         } catch (JacksonException exception) {
             TokenStreamLocation location = exception.getLocation();
+            int lineNumber = location == null ? 0 : location.getLineNr();
             throw new ConfigException(
-                    describeLine(location == null ? 0 : location.getLineNr()) + ": " + exception.getOriginalMessage()
+                    describeLine(lineNumber) + ": " + exception.getOriginalMessage() + quoteLine(lineNumber)
                             + "; the file must be UTF-8 and set each key once, as in: storage = \"20GB\"",
                     exception);
         }
@@ -93,6 +96,18 @@ final class ConfigFile {
                 .filter(number -> definition.matcher(lines.get(number - 1)).lookingAt())
                 .findFirst()
                 .orElse(0);
+    }
+
+    /** Shows characters by their code, because a no-break space or a typographic quote looks like a valid one. */
+    private String quoteLine(int lineNumber) {
+        String[] lines = text.split("\r?\n", -1);
+        if (lineNumber < 1 || lineNumber > lines.length || lines[lineNumber - 1].isEmpty()) {
+            return "";
+        }
+        return lines[lineNumber - 1].codePoints()
+                .limit(MAX_QUOTED_LENGTH)
+                .mapToObj(code -> code >= ' ' && code <= '~' ? Character.toString(code) : "<U+%04X>".formatted(code))
+                .collect(Collectors.joining("", " in '", "'"));
     }
 
     private String describeLine(int lineNumber) {

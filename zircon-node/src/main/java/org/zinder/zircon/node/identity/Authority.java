@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.identity;
 
+import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -64,7 +65,7 @@ public final class Authority {
     /** Throws {@link InvalidIdentityException} unless {@code directory} holds an intact authority. */
     public static Authority load(Path directory) throws IOException {
         Path keyFile = directory.resolve(KEY_FILE_NAME);
-        if (Files.notExists(keyFile)) {
+        if (!SmallFiles.isPresent(keyFile)) {
             throw new InvalidIdentityException(
                     directory + " holds no network (" + KEY_FILE_NAME + " is missing); run zircon network init first");
         }
@@ -78,7 +79,7 @@ public final class Authority {
                         new AuthorityDirectory(directory),
                         null));
         Path bulletinFile = directory.resolve(BULLETIN_FILE_NAME);
-        return Files.notExists(bulletinFile)
+        return !SmallFiles.isPresent(bulletinFile)
                 ? initial
                 : initial.withBulletin(Armor.BULLETIN.read(
                         bulletinFile, buffer -> initial.network.verifyBulletin(BulletinFile.readPayload(buffer))));

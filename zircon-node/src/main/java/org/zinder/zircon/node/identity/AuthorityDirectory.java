@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.identity;
 
+import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -36,7 +37,7 @@ final class AuthorityDirectory implements InviteCounter {
         PrivateFiles.createDirectories(directory);
         Path keyFile = directory.resolve(Authority.KEY_FILE_NAME);
         runWithLock(() -> {
-            if (Files.exists(keyFile)) {
+            if (SmallFiles.isPresent(keyFile)) {
                 throw new InvalidIdentityException(directory + " already holds a network; use another directory");
             }
             PrivateFiles.replace(keyFile, keyFileContents);
@@ -48,7 +49,7 @@ final class AuthorityDirectory implements InviteCounter {
         Path countFile = directory.resolve(COUNT_FILE_NAME);
         try {
             return callWithLock(() -> {
-                long firstIndex = Files.exists(countFile) ? readCount(countFile) : 0;
+                long firstIndex = SmallFiles.isPresent(countFile) ? readCount(countFile) : 0;
                 PrivateFiles.replace(countFile, ((firstIndex + count) + "\n").getBytes(ISO_8859_1));
                 return firstIndex;
             });

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.identity;
 
+import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
@@ -89,7 +90,7 @@ public final class InviteRegistry {
         }
         SeedInvites seedInvites = new SeedInvites(authority, directory);
         for (InetSocketAddress seed : authority.getSeeds()) {
-            if (Files.exists(seedInvites.getFile(seed))) {
+            if (SmallFiles.isPresent(seedInvites.getFile(seed))) {
                 Entry entry = createEntry(
                         Invite.read(seedInvites.getFile(seed)), "seed " + NetUtil.toSocketAddressString(seed));
                 entriesById.putIfAbsent(entry.id(), entry);
@@ -107,7 +108,7 @@ public final class InviteRegistry {
     /** Selects one invite of this network by its file, or by its id or the start of it. */
     public Entry resolveEntry(String fileOrId) throws IOException {
         Path file = Path.of(fileOrId);
-        if (Files.exists(file)) {
+        if (SmallFiles.isPresent(file)) {
             return readEntry(file, Authority.load(directory));
         }
         String prefix = fileOrId.strip().toLowerCase(Locale.ROOT);
@@ -165,7 +166,7 @@ public final class InviteRegistry {
     }
 
     private List<Entry> readEntries() throws IOException {
-        if (Files.notExists(getListFile())) {
+        if (!SmallFiles.isPresent(getListFile())) {
             return List.of();
         }
         return new String(Files.readAllBytes(getListFile()), UTF_8)

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.identity;
 
+import org.zinder.zircon.node.files.SmallFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -87,7 +88,7 @@ public final class SeedInvites {
             if (minted.get(address) instanceof Invite invite) {
                 seeds.add(new Seed(address, Seed.Identity.of(invite.getMember())));
             } else {
-                seeds.add(new Seed(address, Files.exists(file) ? readIdentity(file) : null));
+                seeds.add(new Seed(address, SmallFiles.isPresent(file) ? readIdentity(file) : null));
             }
         }
         return seeds;

@@ -278,6 +278,25 @@ class ClientTest extends ClientFixture {
     }
 
     @Test
+    void damagedResumeFileDoesNotBlockAnUpload() throws IOException {
+        Path file = Files.writeString(input.resolve("a.txt"), "text");
+        new ResumeFile(state, client.getEndpoint(), file.toRealPath()).writeToken("\0".repeat(98));
+
+        assertThat(downloader.download(uploadPath(file), output).path()).hasContent("text");
+    }
+
+    @Test
+    void unusableOutputPathIsRefusedWithItsCause() throws IOException {
+        LinkTarget target = uploadPath(Files.writeString(input.resolve("a.txt"), "text"));
+        Path link = Files.createSymbolicLink(output.resolve("link"), Path.of("unmounted"));
+
+        assertThatThrownBy(() -> downloader.download(target, link)).hasMessageContaining("link to unmounted");
+        assertThatThrownBy(() -> downloader.download(target, output.resolve("a".repeat(300))))
+                .hasMessageContaining("cannot hold this name");
+        assertThat(output.toFile().list()).containsExactly("link");
+    }
+
+    @Test
     void refusalOfALargeUploadIsReported() throws IOException {
         Path file = Files.write(input.resolve("a.mp4"), video);
         network.setPublisher(false);

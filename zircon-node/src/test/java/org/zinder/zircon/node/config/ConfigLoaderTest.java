@@ -20,6 +20,14 @@ class ConfigLoaderTest {
     Path directory;
 
     @Test
+    void syntaxErrorShowsAnInvisibleCharacter(@TempDir Path dataDirectory) throws IOException {
+        Files.writeString(dataDirectory.resolve("config.toml"), "# comment\nstorage\u00a0= \"5GB\"\n");
+
+        assertThatThrownBy(() -> new ConfigLoader(dataDirectory, Map.of()).load(null))
+                .hasMessageContainingAll("line 2", "storage<U+00A0>=");
+    }
+
+    @Test
     void optionOverridesFileAndFileOverridesDefault() throws IOException {
         writeConfig("storage = \"5GB\"\nupload-limit = \"1MB/s\"\n");
 

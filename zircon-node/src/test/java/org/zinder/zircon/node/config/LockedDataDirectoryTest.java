@@ -1,5 +1,9 @@
 package org.zinder.zircon.node.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.Map;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,5 +94,52 @@ class LockedDataDirectoryTest {
         Files.writeString(path.resolve("api-url"), "http://127.0.0.1:9\n");
 
         assertThat(new DataDirectory(path).findEndpoint()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\0\0\0\0", "\u00ff\u00fe"})
+    void damagedFileIsNamedAndADamagedTokenIsReplaced(String content) throws IOException {
+        try (LockedDataDirectory running = LockedDataDirectory.open(path, inviteFile)) {
+            running.publishEndpoint(ADDRESS);
+            for (String name : List.of("api-token", "api-url")) {
+                Files.writeString(path.resolve(name), content, ISO_8859_1);
+                assertThatThrownBy(running.getLayout()::findEndpoint)
+                        .hasMessageContainingAll(path.resolve(name).toString(), "damaged", "restart");
+            }
+        }
+        try (LockedDataDirectory restarted = LockedDataDirectory.open(path, null)) {
+            assertThat(restarted.getApiToken()).matches("\\p{XDigit}{64}");
+        }
+        Files.writeString(path.resolve("format-version"), content, ISO_8859_1);
+        assertThatThrownBy(() -> LockedDataDirectory.open(path, null))
+                .hasMessageContaining(path.resolve("format-version") + " is damaged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"config.toml", "invite", "api-token", "format-version"})
+    void danglingLinkOrDirectoryIsNotTakenForAMissingFile(String name) throws IOException {
+        LockedDataDirectory.open(path, inviteFile).close();
+        Path file = path.resolve(name);
+        Files.deleteIfExists(file);
+        Files.createSymbolicLink(file, Path.of("unmounted"));
+        assertThatThrownBy(this::loadDirectory).hasMessage(file + ": a symbolic link to unmounted, which does not exist");
+
+        Files.createDirectory(path.resolve("unmounted"));
+        assertThatThrownBy(this::loadDirectory).hasMessage(file + ": not a regular file");
+    }
+
+    @Test
+    void fileIsReplacedThroughItsSymbolicLink() throws IOException {
+        Path target = Files.createFile(path.resolveSibling("token"));
+        Path link = Files.createSymbolicLink(Files.createDirectory(path).resolve("api-token"), target);
+        try (LockedDataDirectory running = LockedDataDirectory.open(path, inviteFile)) {
+            assertThat(link).isSymbolicLink();
+            assertThat(target).hasContent(running.getApiToken());
+        }
+    }
+
+    private void loadDirectory() throws IOException {
+        new ConfigLoader(path, Map.of()).load(null);
+        LockedDataDirectory.open(path, null).close();
     }
 }

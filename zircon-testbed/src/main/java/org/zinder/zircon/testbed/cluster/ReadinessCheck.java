@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.cluster;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -46,11 +47,15 @@ record ReadinessCheck(ClusterDirectory directory, Consumer<String> progress) {
             // One chunk for each cluster, so that probes take no more disk over time.
             byte[] chunk = new byte[Chunk.SIZE_BYTES];
             new SplittableRandom(state.getNode(0).apiToken().hashCode()).nextBytes(chunk);
+            AtomicBoolean isFull = new AtomicBoolean();
             Parallel.forEach(
                     expectedNodes.reversed().stream().limit(MAX_PROBED_NODES).toList(),
                     PROBE_CONCURRENCY,
                     probed -> waitForNode(
-                            probed, deadline, "able to insert and fetch", node -> probeNode(clients, node, chunk)));
+                            probed, deadline, "able to insert and fetch", node -> probeNode(clients, node, chunk, isFull)));
+            if (isFull.get()) {
+                progress.accept("warning: the cluster is full, so it refuses inserts; 'zircon cluster add' adds space");
+            }
             if (!expectedNodes.isEmpty()) {
                 progress.accept("nodes ready: " + expectedNodes.size() + ", after "
                         + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() + " s");
@@ -114,9 +119,15 @@ record ReadinessCheck(ClusterDirectory directory, Consumer<String> progress) {
         }
     }
 
-    private static boolean probeNode(NodeClients clients, ClusterNode node, byte[] chunk)
+    private static boolean probeNode(NodeClients clients, ClusterNode node, byte[] chunk, AtomicBoolean isFull)
             throws IOException, InterruptedException {
-        if (clients.putChunk(node, chunk).statusCode() != 201) {
+        int insertStatus = clients.putChunk(node, chunk).statusCode();
+        if (insertStatus == 507) {
+            isFull.set(true);
+            int fetchStatus = clients.getChunk(node, NodeClients.computeKey(chunk)).statusCode();
+            return fetchStatus == 200 || fetchStatus == 404;
+        }
+        if (insertStatus != 201) {
             return false;
         }
         HttpResponse<byte[]> response = clients.getChunk(node, NodeClients.computeKey(chunk));

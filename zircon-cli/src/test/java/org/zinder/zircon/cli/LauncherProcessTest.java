@@ -1,0 +1,151 @@
+package org.zinder.zircon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.config.LockedDataDirectory;
+import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.testbed.cluster.Deadline;
+
+/** Runs {@code bin/zircon} with a real JVM, in the layout of a release archive. */
+@Timeout(300)
+@EnabledOnOs(OS.LINUX)
+class LauncherProcessTest {
+    private static final String LINK = new FileLink(new ChunkKey(1, 2, 3, 4), new FileKey(5, 6, 7, 8)).toUri();
+
+    @TempDir
+    Path archive;
+
+    @TempDir
+    Path workingDirectory;
+
+    private DatagramSocket silentSeed;
+
+    @BeforeEach
+    void createArchive() throws IOException {
+        Files.createSymbolicLink(archive.resolve("runtime"), Path.of(System.getProperty("java.home")));
+        Files.createDirectory(archive.resolve("bin"));
+        for (String name : List.of("bin/zircon", "bin/common.sh")) {
+            Files.copy(Path.of("..", name), archive.resolve(name));
+        }
+        Path libraries = Files.createDirectory(archive.resolve("lib"));
+        Files.createFile(libraries.resolve("node.options"));
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH,
+                Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                        .map(entry -> Path.of(entry).toUri().toString())
+                        .collect(Collectors.joining(" ")));
+        new JarOutputStream(Files.newOutputStream(libraries.resolve("zircon.jar")), manifest).close();
+        silentSeed = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        Authority.createInMemory(List.of((InetSocketAddress) silentSeed.getLocalSocketAddress()), 12)
+                .mintInvite(Role.READER)
+                .write(archive.resolve("invite"));
+    }
+
+    @AfterEach
+    void closeSeed() {
+        silentSeed.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"get $LINK, SEGV", "get $LINK, ABRT", "node, SEGV"})
+    void crashLeavesNoReportAndNoCoreDump(String command, String signal) throws Exception {
+        assertThat(startShell("mkfifo \"$HOME/pipe\"").waitFor()).isZero();
+        Process process = startShell("ulimit -Sc 1000; exec zircon " + command + " --invite \"$HOME/pipe\"");
+        // Opening the pipe returns once the command has opened it too.
+        try (OutputStream _ = Files.newOutputStream(archive.resolve("pipe"))) {
+            Path processDirectory = Path.of("/proc", Long.toString(process.pid()));
+            assertThat(Files.readAllLines(processDirectory.resolve("coredump_filter"))).containsExactly("00000000");
+            assertThat(startShell("kill -" + signal + " " + process.pid()).waitFor()).isZero();
+            assertThat(process.waitFor()).isNotZero();
+        } finally {
+            process.destroyForcibly();
+        }
+        assertThat(workingDirectory).isEmptyDirectory();
+        assertThat(readOutput()).doesNotContain(LINK);
+    }
+
+    @Test
+    void commandFailsIfAllStandardStreamsAreClosed() throws Exception {
+        assertThat(startShell("zircon --version <&- 2>&-").waitFor()).isZero();
+        assertThat(startShell("zircon --version <&- >&- 2>&-").waitFor()).isOne();
+    }
+
+    @Test
+    void unusableTemporaryDirectoryIsNamedInsteadOfThePlatform() throws Exception {
+        assertThat(startShell("TMPDIR=$PWD/missing zircon node --listen 127.0.0.1:0 --invite \"$HOME/invite\"").waitFor()).isOne();
+        assertThat(readOutput()).contains("temporary directory " + workingDirectory.toRealPath().resolve("missing"));
+    }
+
+    @Test
+    void interruptedDownloadIsVisibleAndNamed() throws Exception {
+        HttpServer stallingNode = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        stallingNode.createContext("/v1/files/", exchange -> {
+            exchange.getResponseHeaders().add("Zircon-Kind", "file");
+            exchange.getResponseHeaders().add("Zircon-Name", "film.mp4");
+            exchange.sendResponseHeaders(200, 2000);
+            exchange.getResponseBody().write(new byte[1000]);
+            exchange.getResponseBody().flush();
+        });
+        stallingNode.start();
+        try (LockedDataDirectory data = LockedDataDirectory.open(archive.resolve("data"), archive.resolve("invite"))) {
+            data.publishEndpoint(stallingNode.getAddress());
+            Process process = startShell("exec zircon get $LINK");
+            boolean hasStarted = Deadline.createAfter(Duration.ofMinutes(2)).waitUntil(() ->
+                    Stream.of(workingDirectory.toFile().listFiles()).anyMatch(child -> new File(child, "content").length() > 0));
+            process.destroy();
+            process.waitFor();
+            assertThat(hasStarted).as(readOutput()).isTrue();
+        } finally {
+            stallingNode.stop(0);
+        }
+        String name = workingDirectory.toFile().list()[0];
+        assertThat(name).startsWith("zircon-");
+        assertThat(readOutput()).hasLineCount(1).contains("the partial download is in ./" + name);
+    }
+
+    private String readOutput() throws IOException {
+        return Files.readString(archive.resolve("output"));
+    }
+
+    private Process startShell(String script) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder("bash", "-c", script)
+                .directory(workingDirectory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(archive.resolve("output").toFile()));
+        builder.environment().put("PATH", archive.resolve("bin") + ":" + System.getenv("PATH"));
+        builder.environment().put("HOME", archive.toString());
+        builder.environment().put("ZIRCON_DATA_DIR", archive.resolve("data").toString());
+        builder.environment().put("LINK", LINK);
+        return builder.start();
+    }
+}
