@@ -1,6 +1,5 @@
 package org.zinder.zircon.cli;
 
-import org.zinder.zircon.node.files.FileErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.testbed.simulation.report.ReportPlots;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
 import picocli.CommandLine.Command;
@@ -64,7 +64,8 @@ final class PlotCommand implements Callable<Integer> {
         String problem =
                 file + " is not a report of 'zircon simulate --json' in format " + SimulationReport.FORMAT_VERSION;
         try {
-            JsonNode report = JsonMapper.shared().readTree(FileErrors.callWithPath(file, () -> Files.readAllBytes(file)));
+            JsonNode report =
+                    JsonMapper.shared().readTree(FileErrors.callWithPath(file, () -> Files.readAllBytes(file)));
             if (report.path("formatVersion").asInt(0) != SimulationReport.FORMAT_VERSION) {
                 throw new CommandException(ExitCode.BAD_INPUT, problem);
             }

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -47,6 +48,7 @@ class LauncherProcessTest {
     @TempDir
     Path workingDirectory;
 
+    private final List<Process> processes = new ArrayList<>();
     private DatagramSocket silentSeed;
 
     @BeforeEach
@@ -60,10 +62,12 @@ class LauncherProcessTest {
         Files.createFile(libraries.resolve("node.options"));
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-        manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH,
-                Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-                        .map(entry -> Path.of(entry).toUri().toString())
-                        .collect(Collectors.joining(" ")));
+        manifest.getMainAttributes()
+                .put(
+                        Attributes.Name.CLASS_PATH,
+                        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                                .map(entry -> Path.of(entry).toUri().toString())
+                                .collect(Collectors.joining(" ")));
         new JarOutputStream(Files.newOutputStream(libraries.resolve("zircon.jar")), manifest).close();
         silentSeed = new DatagramSocket(0, InetAddress.getLoopbackAddress());
         Authority.createInMemory(List.of((InetSocketAddress) silentSeed.getLocalSocketAddress()), 12)
@@ -72,7 +76,8 @@ class LauncherProcessTest {
     }
 
     @AfterEach
-    void closeSeed() {
+    void stopProcesses() {
+        processes.forEach(Process::destroyForcibly);
         silentSeed.close();
     }
 
@@ -84,11 +89,12 @@ class LauncherProcessTest {
         // Opening the pipe returns once the command has opened it too.
         try (OutputStream _ = Files.newOutputStream(archive.resolve("pipe"))) {
             Path processDirectory = Path.of("/proc", Long.toString(process.pid()));
-            assertThat(Files.readAllLines(processDirectory.resolve("coredump_filter"))).containsExactly("00000000");
-            assertThat(startShell("kill -" + signal + " " + process.pid()).waitFor()).isZero();
+            // A crash collector gets no anonymous memory. The JVM adds the bits for mapped files, 0xc.
+            assertThat(Files.readAllLines(processDirectory.resolve("coredump_filter")))
+                    .containsAnyOf("00000000", "0000000c");
+            assertThat(startShell("kill -" + signal + " " + process.pid()).waitFor())
+                    .isZero();
             assertThat(process.waitFor()).isNotZero();
-        } finally {
-            process.destroyForcibly();
         }
         assertThat(workingDirectory).isEmptyDirectory();
         assertThat(readOutput()).doesNotContain(LINK);
@@ -102,8 +108,10 @@ class LauncherProcessTest {
 
     @Test
     void unusableTemporaryDirectoryIsNamedInsteadOfThePlatform() throws Exception {
-        assertThat(startShell("TMPDIR=$PWD/missing zircon node --listen 127.0.0.1:0 --invite \"$HOME/invite\"").waitFor()).isOne();
-        assertThat(readOutput()).contains("temporary directory " + workingDirectory.toRealPath().resolve("missing"));
+        assertThat(startShell("TMPDIR=/proc exec zircon node --listen 127.0.0.1:0 --invite \"$HOME/invite\"")
+                        .waitFor())
+                .isOne();
+        assertThat(readOutput()).contains("temporary directory /proc must be writable");
     }
 
     @Test
@@ -120,8 +128,9 @@ class LauncherProcessTest {
         try (LockedDataDirectory data = LockedDataDirectory.open(archive.resolve("data"), archive.resolve("invite"))) {
             data.publishEndpoint(stallingNode.getAddress());
             Process process = startShell("exec zircon get $LINK");
-            boolean hasStarted = Deadline.createAfter(Duration.ofMinutes(2)).waitUntil(() ->
-                    Stream.of(workingDirectory.toFile().listFiles()).anyMatch(child -> new File(child, "content").length() > 0));
+            boolean hasStarted = Deadline.createAfter(Duration.ofMinutes(2))
+                    .waitUntil(() -> Stream.of(workingDirectory.toFile().listFiles())
+                            .anyMatch(child -> new File(child, "content").length() > 0));
             process.destroy();
             process.waitFor();
             assertThat(hasStarted).as(readOutput()).isTrue();
@@ -141,11 +150,13 @@ class LauncherProcessTest {
         ProcessBuilder builder = new ProcessBuilder("bash", "-c", script)
                 .directory(workingDirectory.toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(archive.resolve("output").toFile()));
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        archive.resolve("output").toFile()));
         builder.environment().put("PATH", archive.resolve("bin") + ":" + System.getenv("PATH"));
         builder.environment().put("HOME", archive.toString());
         builder.environment().put("ZIRCON_DATA_DIR", archive.resolve("data").toString());
         builder.environment().put("LINK", LINK);
-        return builder.start();
+        processes.add(builder.start());
+        return processes.getLast();
     }
 }

@@ -1,8 +1,5 @@
 package org.zinder.zircon.cli;
 
-import java.util.stream.Stream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +9,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -106,10 +105,14 @@ class LauncherScriptTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void archiveBelongsToRootAndHasNoDeadLink() throws Exception {
-        runShell("cp -R \"$1\"/{bin,docs,journal,packaging,LICENSE,*.md} .", Path.of("..").toAbsolutePath().toString());
+        runShell(
+                "cp -R \"$1\"/{bin,docs,journal,packaging,LICENSE,*.md} .",
+                Path.of("..").toAbsolutePath().toString());
         Path programs = directory.resolve("jdk-25/bin");
         writeFile(programs.resolve("jdeps"), "#!/bin/sh\n");
-        writeFile(programs.resolve("jlink"), "#!/bin/bash\nmkdir -p \"${!#}/bin\" && cp \"${0%/*}/java\" \"${!#}/bin\"\n");
+        writeFile(
+                programs.resolve("jlink"),
+                "#!/bin/bash\nmkdir -p \"${!#}/bin\" && cp \"${0%/*}/java\" \"${!#}/bin\"\n");
         runLauncher(checkout.resolve("bin/zircon"));
         // As root, the stub gives one file the owner that all files have when another user builds the archive.
         writeFile(programs.resolve("java"), """
@@ -122,18 +125,33 @@ class LauncherScriptTest {
 
         String archive = runLauncher(checkout.resolve("bin/package")).getLast();
 
-        assertThat(runShell("tar --numeric-owner -tvf \"$1\"", archive)).isNotEmpty().allMatch(line -> line.contains(" 0/0 "));
+        assertThat(runShell("tar --numeric-owner -tvf \"$1\"", archive))
+                .isNotEmpty()
+                .allMatch(line -> line.contains(" 0/0 "));
         runShell("mkdir unpacked && tar -xf \"$1\" -C unpacked", archive);
         try (Stream<Path> paths = Files.walk(checkout.resolve("unpacked"))) {
-            assertThat(paths.filter(path -> path.toString().endsWith(".md"))).isNotEmpty().allSatisfy(page -> {
-                Matcher link = Pattern.compile("]\\(([\\w./-]+)[#)]").matcher(Files.readString(page));
-                assertThat(link.results()).allSatisfy(result -> assertThat(page.resolveSibling(result.group(1))).exists());
-            });
+            assertThat(paths.filter(path -> path.toString().endsWith(".md")))
+                    .isNotEmpty()
+                    .flatMap(LauncherScriptTest::findDeadLinks)
+                    .isEmpty();
         }
     }
 
+    private static List<String> findDeadLinks(Path page) throws IOException {
+        return Pattern.compile("]\\(([\\w./-]+)[#)]")
+                .matcher(Files.readString(page))
+                .results()
+                .map(link -> link.group(1))
+                .filter(target -> Files.notExists(page.resolveSibling(target)))
+                .map(target -> page.getFileName() + " -> " + target)
+                .toList();
+    }
+
     private List<String> runShell(String script, String argument) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder("bash", "-c", script, "bash", argument).directory(checkout.toFile()).redirectErrorStream(true).start();
+        Process process = new ProcessBuilder("bash", "-c", script, "bash", argument)
+                .directory(checkout.toFile())
+                .redirectErrorStream(true)
+                .start();
         List<String> output = process.inputReader().lines().toList();
         assertThat(process.waitFor()).as("%s", output).isZero();
         return output;
@@ -160,6 +178,7 @@ class LauncherScriptTest {
         Path home = directory.resolve("jdk-" + version);
         writeFile(home.resolve("release"), "JAVA_VERSION=\"" + version + ".0.1\"\n");
         writeFile(home.resolve("bin/javac"), "");
+        writeFile(home.resolve("bin/jar"), "#!/bin/sh\nmkdir -p \"$3\" \"$4\" && touch \"$3/quic\" \"$4/sqlite\"\n");
         writeFile(home.resolve("bin/java"), "#!/bin/sh\nprintf '%s\\n' 'java " + version + "' LC_ALL=$LC_ALL \"$@\"\n");
     }
 

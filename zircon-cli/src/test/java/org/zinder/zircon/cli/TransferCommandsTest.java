@@ -206,7 +206,8 @@ class TransferCommandsTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void fullOutputDeviceIsNamed() throws Exception {
-        String link = runProcess("text", "put", "-", "--data-dir", publisherDirectory).getOutput();
+        String link =
+                runProcess("text", "put", "-", "--data-dir", publisherDirectory).getOutput();
         assertFailure(1, "/dev/full: No space left", "get", link, "-o", "/dev/full");
     }
 

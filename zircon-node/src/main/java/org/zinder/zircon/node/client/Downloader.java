@@ -1,6 +1,5 @@
 package org.zinder.zircon.node.client;
 
-import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

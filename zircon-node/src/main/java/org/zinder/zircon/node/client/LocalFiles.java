@@ -44,7 +44,7 @@ public final class LocalFiles {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);
-FileErrors.requireDirectoryOrAbsent(directory);
+            FileErrors.requireDirectoryOrAbsent(directory);
             Files.createDirectories(directory);
             PrivateFiles.syncDirectory(parent);
         }

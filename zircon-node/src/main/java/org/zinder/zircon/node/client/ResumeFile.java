@@ -1,14 +1,13 @@
 package org.zinder.zircon.node.client;
 
-import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /** The resume token of one unfinished upload. It holds the file key, but no name, link or content. */
@@ -25,7 +24,10 @@ final class ResumeFile {
     @Nullable
     String readToken() throws IOException {
         // A damaged token only makes the upload start over.
-        return SmallFiles.readIfPresent(path).map(String::strip).filter(token -> token.matches("[\\w-]{1,1024}")).orElse(null);
+        return SmallFiles.readIfPresent(path)
+                .map(String::strip)
+                .filter(token -> token.matches("[\\w-]{1,1024}"))
+                .orElse(null);
     }
 
     void writeToken(String token) throws IOException {

@@ -1,10 +1,8 @@
 package org.zinder.zircon.node.config;
 
-import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.PrivateFiles;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.TokenStreamLocation;
@@ -104,7 +103,8 @@ final class ConfigFile {
         if (lineNumber < 1 || lineNumber > lines.length || lines[lineNumber - 1].isEmpty()) {
             return "";
         }
-        return lines[lineNumber - 1].codePoints()
+        return lines[lineNumber - 1]
+                .codePoints()
                 .limit(MAX_QUOTED_LENGTH)
                 .mapToObj(code -> code >= ' ' && code <= '~' ? Character.toString(code) : "<U+%04X>".formatted(code))
                 .collect(Collectors.joining("", " in '", "'"));

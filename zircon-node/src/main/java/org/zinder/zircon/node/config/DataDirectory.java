@@ -1,13 +1,12 @@
 package org.zinder.zircon.node.config;
 
-import java.util.regex.Pattern;
-import org.zinder.zircon.node.files.SmallFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.Invite;
 
 /** The layout of a node's data directory, as described in {@code docs/formats/data-directory.md}. */
@@ -46,8 +45,9 @@ public record DataDirectory(Path path) {
         if (!API_URL.matcher(url.get()).matches()) {
             throw new ConfigException(getApiUrlFile() + " is damaged; restart the node, which writes it again");
         }
-        String token = findApiToken().orElseThrow(() ->
-                new ConfigException(getApiTokenFile() + " is missing or damaged; restart the node, which writes a new token"));
+        String token = findApiToken()
+                .orElseThrow(() -> new ConfigException(
+                        getApiTokenFile() + " is missing or damaged; restart the node, which writes a new token"));
         return Optional.of(new ApiEndpoint(URI.create(url.get()), token));
     }
 

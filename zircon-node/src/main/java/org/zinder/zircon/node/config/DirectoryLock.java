@@ -1,16 +1,15 @@
 package org.zinder.zircon.node.config;
 
-import org.zinder.zircon.node.files.FileErrors;
-import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /**

@@ -1,6 +1,5 @@
 package org.zinder.zircon.node.config;
 
-import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.Closeable;
@@ -12,6 +11,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
@@ -101,7 +101,8 @@ public final class LockedDataDirectory implements Closeable {
         if (!SmallFiles.isPresent(layout.getVersionFile())) {
             writeLine(layout.getVersionFile(), FORMAT_VERSION);
         }
-        String version = SmallFiles.readIfPresent(layout.getVersionFile()).orElse("").strip();
+        String version =
+                SmallFiles.readIfPresent(layout.getVersionFile()).orElse("").strip();
         if (!version.matches("[1-9]\\d{0,8}")) {
             throw new ConfigException(layout.getVersionFile() + " is damaged: expected a version number; delete it,"
                     + " unless a newer release has used this data directory");

@@ -1,13 +1,12 @@
 package org.zinder.zircon.node.files;
 
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NotDirectoryException;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Files;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 
 /** The JDK names the file when opening it fails, but not when reading, writing or syncing does. */
@@ -48,7 +47,9 @@ public final class FileErrors {
         for (Path prefix = path; prefix != null; prefix = prefix.getParent()) {
             if (Files.isSymbolicLink(prefix) && Files.notExists(prefix)) {
                 throw new NoSuchFileException(
-                        prefix.toString(), null, "a symbolic link to " + Files.readSymbolicLink(prefix) + ", which does not exist");
+                        prefix.toString(),
+                        null,
+                        "a symbolic link to " + Files.readSymbolicLink(prefix) + ", which does not exist");
             }
         }
     }

@@ -1,12 +1,10 @@
 package org.zinder.zircon.node.identity;
 
-import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +18,7 @@ import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.node.files.SmallFiles;
 
 /** The offline holder of a network's keys, which mints invites and signs bulletins. Safe for concurrent threads and processes. */
 public final class Authority {

@@ -1,6 +1,5 @@
 package org.zinder.zircon.node.identity;
 
-import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.zinder.zircon.node.files.SmallFiles;
 
 /** The files of an authority. Every change holds a file lock, so concurrent commands never share an index. */
 final class AuthorityDirectory implements InviteCounter {

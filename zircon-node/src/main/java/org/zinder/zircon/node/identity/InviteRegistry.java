@@ -1,6 +1,5 @@
 package org.zinder.zircon.node.identity;
 
-import org.zinder.zircon.node.files.SmallFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.files.SmallFiles;
 
 /** The invites in an authority's directory, and the list that remembers them after their files have been deleted. */
 public final class InviteRegistry {

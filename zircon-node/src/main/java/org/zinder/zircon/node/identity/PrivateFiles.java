@@ -1,13 +1,12 @@
 package org.zinder.zircon.node.identity;
 
-import org.zinder.zircon.node.files.SmallFiles;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.FileSystemException;
-import java.nio.file.AccessDeniedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -16,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
 import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.files.SmallFiles;
 
 /**
  * Creates files and directories that only their owner can access, from their first instant. Without POSIX permissions

@@ -1,9 +1,7 @@
 package org.zinder.zircon.node.identity;
 
-import org.zinder.zircon.node.files.SmallFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +15,7 @@ import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.TrustPolicy;
+import org.zinder.zircon.node.files.SmallFiles;
 
 /** The seeds' own invites in an authority's directory. Other invites take the seeds' colors from them. */
 public final class SeedInvites {

@@ -14,7 +14,8 @@ public final class NodeJvm {
     private static final String OPTIONS_RESOURCE = "node.options";
 
     /** Where native libraries are found or extracted. */
-    private static final List<String> INHERITED_PROPERTIES = List.of("java.io.tmpdir", "java.library.path", "org.sqlite.lib.path");
+    private static final List<String> INHERITED_PROPERTIES =
+            List.of("java.io.tmpdir", "java.library.path", "org.sqlite.lib.path");
 
     private NodeJvm() {}
 

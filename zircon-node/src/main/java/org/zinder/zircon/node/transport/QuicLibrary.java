@@ -17,14 +17,17 @@ final class QuicLibrary {
         while (cause.getCause() != null) {
             cause = cause.getCause();
         }
-        if (cause instanceof FileNotFoundException && String.valueOf(cause.getMessage()).startsWith("META-INF/")) {
+        if (cause instanceof FileNotFoundException
+                && String.valueOf(cause.getMessage()).startsWith("META-INF/")) {
             throw new IOException(
                     "a node cannot run on " + System.getProperty("os.name") + " " + System.getProperty("os.arch")
-                            + ", because the QUIC library has no build for it", failure);
+                            + ", because the QUIC library has no build for it",
+                    failure);
         }
         throw new IOException(
                 "cannot load the native QUIC library (" + cause.getMessage() + "); the temporary directory "
                         + System.getProperty("java.io.tmpdir")
-                        + " must be writable, have free space and not be mounted noexec; TMPDIR or java.io.tmpdir selects another", failure);
+                        + " must be writable, have free space and not be mounted noexec; TMPDIR or java.io.tmpdir selects another",
+                failure);
     }
 }

@@ -1,9 +1,6 @@
 package org.zinder.zircon.node.config;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,9 +9,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.identity.Invite;
@@ -122,7 +122,8 @@ class LockedDataDirectoryTest {
         Path file = path.resolve(name);
         Files.deleteIfExists(file);
         Files.createSymbolicLink(file, Path.of("unmounted"));
-        assertThatThrownBy(this::loadDirectory).hasMessage(file + ": a symbolic link to unmounted, which does not exist");
+        assertThatThrownBy(this::loadDirectory)
+                .hasMessage(file + ": a symbolic link to unmounted, which does not exist");
 
         Files.createDirectory(path.resolve("unmounted"));
         assertThatThrownBy(this::loadDirectory).hasMessage(file + ": not a regular file");

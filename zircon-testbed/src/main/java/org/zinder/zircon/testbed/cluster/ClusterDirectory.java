@@ -1,13 +1,12 @@
 package org.zinder.zircon.testbed.cluster;
 
-import org.zinder.zircon.node.files.SmallFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /** The layout of a cluster's directory, as described in {@code docs/testbed.md}. */

@@ -1,9 +1,9 @@
 package org.zinder.zircon.testbed.cluster;
 
-import org.zinder.zircon.node.files.FileErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.identity.PrivateFiles;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -21,8 +21,8 @@ public final class JsonFiles {
             JsonNode tree = MAPPER.readTree(FileErrors.callWithPath(file, () -> Files.readAllBytes(file)));
             int version = tree.path("version").asInt(0);
             if (version == 0) {
-throw new IllegalArgumentException(file + " is malformed: it has no version field");
-}
+                throw new IllegalArgumentException(file + " is malformed: it has no version field");
+            }
             if (version != expectedVersion) {
                 throw new IllegalArgumentException(
                         file + " has format version " + version + ", expected " + expectedVersion);

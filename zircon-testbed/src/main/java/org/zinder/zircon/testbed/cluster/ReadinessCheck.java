@@ -1,12 +1,12 @@
 package org.zinder.zircon.testbed.cluster;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.model.Chunk;
 
@@ -52,7 +52,10 @@ record ReadinessCheck(ClusterDirectory directory, Consumer<String> progress) {
                     expectedNodes.reversed().stream().limit(MAX_PROBED_NODES).toList(),
                     PROBE_CONCURRENCY,
                     probed -> waitForNode(
-                            probed, deadline, "able to insert and fetch", node -> probeNode(clients, node, chunk, isFull)));
+                            probed,
+                            deadline,
+                            "able to insert and fetch",
+                            node -> probeNode(clients, node, chunk, isFull)));
             if (isFull.get()) {
                 progress.accept("warning: the cluster is full, so it refuses inserts; 'zircon cluster add' adds space");
             }
@@ -124,7 +127,8 @@ record ReadinessCheck(ClusterDirectory directory, Consumer<String> progress) {
         int insertStatus = clients.putChunk(node, chunk).statusCode();
         if (insertStatus == 507) {
             isFull.set(true);
-            int fetchStatus = clients.getChunk(node, NodeClients.computeKey(chunk)).statusCode();
+            int fetchStatus =
+                    clients.getChunk(node, NodeClients.computeKey(chunk)).statusCode();
             return fetchStatus == 200 || fetchStatus == 404;
         }
         if (insertStatus != 201) {

@@ -32,9 +32,12 @@ class PlayerCommandTest {
         Programs.findProgram("mpv");
         Path downloader = Files.writeString(directory.resolve("yt-dlp"), "#!/bin/sh\ntouch \"$0.called\"\nexit 1\n");
         assertThat(downloader.toFile().setExecutable(true)).isTrue();
-        try (RecordingServer otherHost = new RecordingServer(environment.reader.endpoint().url().getPort())) {
-            String playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:10\n#EXTINF:10,\nhttp://" + otherHost.getAuthority() + "/a.ts\n#EXT-X-ENDLIST\n";
-            String url = environment.reader.createTicketUrl(environment.publisher.publishFile("film.wmv", playlist.getBytes(UTF_8)));
+        try (RecordingServer otherHost =
+                new RecordingServer(environment.reader.endpoint().url().getPort())) {
+            String playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:10\n#EXTINF:10,\nhttp://" + otherHost.getAuthority()
+                    + "/a.ts\n#EXT-X-ENDLIST\n";
+            String url = environment.reader.createTicketUrl(
+                    environment.publisher.publishFile("film.wmv", playlist.getBytes(UTF_8)));
             Set<String> commands = findDocumentedCommands();
             assertThat(commands).hasSize(1);
 
@@ -46,6 +49,7 @@ class PlayerCommandTest {
             runPlayer("mpv --no-config", url);
 
             assertThat(directory.resolve("yt-dlp.called")).exists();
+            assertThat(otherHost.getConnectionCount()).isPositive();
         }
     }
 
@@ -54,7 +58,9 @@ class PlayerCommandTest {
         for (String root : List.of("../docs", "../zircon-node/src/main/resources")) {
             try (Stream<Path> paths = Files.walk(Path.of(root))) {
                 for (Path file : paths.filter(Files::isRegularFile).toList()) {
-                    COMMAND.matcher(Files.readString(file, ISO_8859_1)).results().forEach(match -> commands.add(match.group()));
+                    COMMAND.matcher(Files.readString(file, ISO_8859_1))
+                            .results()
+                            .forEach(match -> commands.add(match.group()));
                 }
             }
         }
@@ -62,11 +68,12 @@ class PlayerCommandTest {
     }
 
     private void runPlayer(String command, String url) throws IOException, InterruptedException {
-        ProcessBuilder builder = new ProcessBuilder((command + " --vo=null --ao=null " + url).split(" ")).redirectErrorStream(true);
+        ProcessBuilder builder =
+                new ProcessBuilder((command + " --vo=null --ao=null " + url).split(" ")).redirectErrorStream(true);
         builder.environment().put("PATH", directory + File.pathSeparator + System.getenv("PATH"));
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        // mpv exits with 2 for a file that it cannot play, and with 1 for an unknown option.
-        assertThat(process.waitFor()).as(output).isEqualTo(2);
+        // mpv exits with 2 or 3 for a file that it cannot play, and with 1 for an unknown option.
+        assertThat(process.waitFor()).as(output).isIn(2, 3);
     }
 }
