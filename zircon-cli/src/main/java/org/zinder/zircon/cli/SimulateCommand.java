@@ -17,9 +17,11 @@ import org.zinder.zircon.testbed.simulation.report.ReportText;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
 import org.zinder.zircon.testbed.simulation.scenario.ChurnModel;
 import org.zinder.zircon.testbed.simulation.scenario.LoadMix;
+import org.zinder.zircon.testbed.simulation.scenario.QuotaMix;
 import org.zinder.zircon.testbed.simulation.scenario.Scenario;
 import org.zinder.zircon.testbed.simulation.scenario.Simulation;
 import org.zinder.zircon.testbed.simulation.scenario.SimulationOptions;
+import org.zinder.zircon.testbed.simulation.scenario.StorageModel;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -80,6 +82,26 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Chunk fetches a second (default: 0.1 per node, at least 40).")
     @Nullable
     Double fetchesPerSecond;
+
+    @Option(
+            names = "--quotas",
+            paramLabel = "MIX",
+            description = "Donated space of 5 to 50 GB: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    QuotaMix quotas = StorageModel.DEFAULT.quotas();
+
+    @Option(
+            names = "--archive-size",
+            paramLabel = "SIZE",
+            description = "Size of the archive at 40000 nodes (default: 14TB).")
+    @Nullable
+    String archiveSize;
+
+    @Option(
+            names = "--used-share",
+            paramLabel = "SHARE",
+            description = "Instead of --archive-size: the share of the online space that its copies take, such as 0.7.")
+    @Nullable
+    Double usedShare;
 
     @Option(names = "--repair", paramLabel = "POLICY", description = "lazy, eager, naive (default: lazy).")
     RepairPolicy repairPolicy = RepairPolicy.LAZY;
@@ -161,6 +183,18 @@ final class SimulateCommand implements Callable<Integer> {
                 Math.round(extraRoundTripMillis * 1e6));
     }
 
+    private StorageModel.ArchiveSize createArchiveSize() {
+        if (archiveSize != null && usedShare != null) {
+            throw new IllegalArgumentException("--archive-size and --used-share exclude each other");
+        }
+        if (usedShare != null) {
+            return new StorageModel.UsedShare(usedShare);
+        }
+        return archiveSize == null
+                ? StorageModel.DEFAULT.archiveSize()
+                : new StorageModel.TargetBytes(Units.parseBytes(archiveSize));
+    }
+
     private SimulationOptions createOptions() {
         int coreCount = Math.min(MAX_DEFAULT_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         long pathCacheBytes = disablesPathCache ? 0 : Units.parseBytes(pathCache);
@@ -175,6 +209,7 @@ final class SimulateCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(fetchesPerSecond, SimulationOptions.getDefaultFetchesPerSecond(nodeCount)),
                 settings -> settings.withPathCacheBytes(pathCacheBytes).withRepairPolicy(repairPolicy),
                 loadMix,
+                new StorageModel(quotas, createArchiveSize()),
                 createHostModel(),
                 Objects.requireNonNullElse(threadCount, Math.clamp(nodeCount / MIN_NODES_PER_THREAD, 1, coreCount)));
     }

@@ -78,7 +78,7 @@ public final class ProtocolNode {
         this.router = new Router(host, peers, this::getNetworkSize, settings, wiring, counters);
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
         this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizeHistory, wiring);
-        this.storage = new Storage(host, settings, ring, router::routeFromExit, counters);
+        this.storage = new Storage(host, settings, ring, peers, dialer, router::routeFromExit, counters);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
     }
@@ -200,6 +200,7 @@ public final class ProtocolNode {
         @Override
         public void onPeerChanged(Peer peer) {
             ring.onPeerChanged(peer);
+            storage.onPeerChanged(peer);
             tunnels.onPeerChanged(peer);
             bulletins.onPeerChanged(peer);
         }

@@ -55,6 +55,10 @@ public interface ChunkStore {
         return true;
     }
 
+    default boolean hasSpaceFor(ChunkKey key) {
+        return getUsedBytes() + getCostBytes(key) <= getCapacityBytes();
+    }
+
     /** The bytes that a chunk costs to store and to repair. In the simulator one key represents many chunks. */
     default long getCostBytes(ChunkKey key) {
         return Chunk.SIZE_BYTES;

@@ -22,7 +22,6 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.message.Query;
-import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
@@ -238,10 +237,7 @@ public final class PeerTable {
     }
 
     void handleMessage(Peer peer, Message message) {
-        // A notice describes the store of whichever process holds the member's ring position.
-        if (!(peer.isDuplicate() && message instanceof StorageNotice)) {
-            listener.onMessage(peer, message);
-        }
+        listener.onMessage(peer, message);
     }
 
     void handleStatus(Peer peer, PeerStatus status, boolean first) {

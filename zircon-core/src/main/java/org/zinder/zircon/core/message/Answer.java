@@ -48,8 +48,10 @@ public sealed interface Answer
         }
     }
 
-    /** The ring neighbors of the answering node. */
-    record Contacts(List<Contact> contacts) implements Answer {}
+    /** Neighbors of the answering node. */
+    record Contacts(List<Contact> contacts) implements Answer {
+        public static final int MAX_COUNT = 128;
+    }
 
     /** The answering node and its ring neighbors, as far as they have the requested color. */
     record SignedContacts(List<SignedContact> contacts) implements Answer {}

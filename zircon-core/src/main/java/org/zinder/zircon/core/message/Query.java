@@ -9,6 +9,7 @@ public sealed interface Query permits Query.Unknown, Query.Route, Query.ListNeig
     /** Whether a reader may send this query and it takes the highest priority, so that each peer's rate is limited. */
     default boolean isMaintenance() {
         return this instanceof ListNeighbors
+                || this instanceof StorageQuery.ListNodes
                 || this instanceof OpenTunnel
                 || (this instanceof Route route && !(route.operation() instanceof Operation.OnChunk));
     }

@@ -41,11 +41,10 @@ public sealed interface StorageAnswer extends Answer {
     /**
      * The receiver's keys in an arc. Both lists are empty if it has none or the same as the sender.
      *
-     * @param radius as in {@link StorageNotice.Range}
      * @param keys all keys in clockwise order, if there are at most {@link #MAX_KEY_COUNT}
      * @param parts otherwise, the summaries of {@link #PART_COUNT} equal parts of the arc
      */
-    record Comparison(long radius, List<ChunkKey> keys, List<KeySummary> parts) implements StorageAnswer {
+    record Comparison(List<ChunkKey> keys, List<KeySummary> parts) implements StorageAnswer {
         public static final int MAX_KEY_COUNT = 1000;
         public static final int PART_COUNT = 64;
     }

@@ -1,7 +1,9 @@
 package org.zinder.zircon.core.message;
 
-/** A message about stored chunks from one ring neighbor to another that has no response. */
+import org.zinder.zircon.core.model.StorageRange;
+
+/** A message about stored chunks from one neighbor to another that has no response. */
 public sealed interface StorageNotice extends Message {
-    /** The sender stores keys up to {@code radius} from its location. */
-    record Range(long radius) implements StorageNotice {}
+    /** The range of the sender. The receiver answers the first one on a link with its own. */
+    record Range(StorageRange range) implements StorageNotice {}
 }

@@ -5,9 +5,9 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.StampedChunk;
 
-/** A query from one ring neighbor to another about stored chunks. */
+/** A query from one neighbor to another about stored chunks. */
 public sealed interface StorageQuery extends Query {
-    /** Asks for a durable copy. The answer is {@link StorageAnswer.Stored} after the fsync. */
+    /** Asks for a durable copy. The answer is {@link StorageAnswer.Stored} after the fsync, or {@link Answer.NetworkFull}. */
     record Store(StampedChunk stampedChunk) implements StorageQuery {}
 
     /** Asks what the receiver knows of a key. The answer is a {@link StorageAnswer.KeyState}. */
@@ -39,4 +39,7 @@ public sealed interface StorageQuery extends Query {
      * {@link StorageAnswer.Comparison}.
      */
     record Compare(Arc arc, KeySummary summary) implements StorageQuery {}
+
+    /** Asks for the nodes whose extents overlap {@code arc}. The answer is {@link Answer.Contacts}. */
+    record ListNodes(Arc arc) implements StorageQuery {}
 }

@@ -32,6 +32,10 @@ public record Arc(long start, long span) {
         return Long.compareUnsigned(location - start, span) <= 0;
     }
 
+    public boolean overlaps(Arc other) {
+        return contains(other.start) || other.contains(start);
+    }
+
     /** The locations outside this arc, which must not be the whole ring. */
     public Arc getComplement() {
         return between(getEnd() + 1, start - 1);

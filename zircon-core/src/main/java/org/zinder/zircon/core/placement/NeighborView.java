@@ -1,76 +1,52 @@
 package org.zinder.zircon.core.placement;
 
-import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.link.Neighbor;
+import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
-import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.Member;
-import org.zinder.zircon.core.model.NodeId;
-import org.zinder.zircon.core.ring.RingView;
+import org.zinder.zircon.core.model.StorageRange;
 
-/** An immutable snapshot of a node and its ring neighbors. Index 0 is the node, and the others follow clockwise. */
+/**
+ * An immutable snapshot of a node and its neighbors: its ring neighbors, and the nodes whose extents overlap its own. Index
+ * 0 is the node, and the others follow clockwise.
+ */
 public final class NeighborView {
     public static final int SELF_INDEX = 0;
-    public static final long SELF = NodeSets.of(SELF_INDEX);
-    /** The radius of a node that has not narrowed its range. */
-    public static final long UNLIMITED_RADIUS = Long.MAX_VALUE;
 
-    static final int FULL_NEIGHBOR_COUNT = 2 * Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
-
-    /**
-     * No arc extends over more than this many mean gaps between nodes. A view that lacks its true neighbors holds
-     * distant peers instead, and must not make the node responsible for their keys.
-     */
-    private static final int MAX_EXTENT_GAPS = 96;
+    private static final int SAMPLED_PART_COUNT = 16;
 
     private final Member self;
     private final List<Neighbor> neighbors;
-    private final int replicaCount;
-    private final long[] locations;
-    private final long[] nodesByColor = new long[Color.COUNT];
-    /** Null while no node has narrowed its range, which saves memory in the simulator. */
-    private final long @Nullable [] radii;
-
-    private final boolean smallNetwork;
+    private final List<StorageNode> nodes;
+    private final List<? extends Neighbor> ringNeighbors;
     private final Extent nearExtent;
-    private final Extent replicaExtent;
-    private final Arc nearArc;
+    private final ColorLimits limits;
+    private @Nullable ArcSet replicaArcs;
 
-    /** {@code limitedRadii} has the radius of each node, this one included, that has narrowed its range. */
-    public NeighborView(
-            Member self, List<Neighbor> neighbors, Map<NodeId, Long> limitedRadii, int replicaCount, int networkSize) {
+    /** {@code nodes} has an element for this node, and then one for each of {@code neighbors}. */
+    NeighborView(
+            Member self,
+            List<Neighbor> neighbors,
+            List<StorageNode> nodes,
+            List<? extends Neighbor> ringNeighbors,
+            Extent nearExtent,
+            ColorLimits limits) {
         this.self = self;
         this.neighbors = neighbors;
-        this.replicaCount = replicaCount;
-        this.locations = new long[neighbors.size() + 1];
-        this.radii = limitedRadii.isEmpty() ? null : new long[locations.length];
-        for (int index = 0; index < locations.length; index++) {
-            Member member = index == SELF_INDEX ? self : getNeighbor(index).getMember();
-            locations[index] = member.getLocation();
-            nodesByColor[member.color().getIndex()] |= NodeSets.of(index);
-            if (radii != null) {
-                radii[index] = limitedRadii.getOrDefault(member.id(), UNLIMITED_RADIUS);
-            }
-        }
-        long maxExtent = (long) (Locations.RING_SIZE * MAX_EXTENT_GAPS / Math.max(1, networkSize));
-        this.smallNetwork = neighbors.size() < FULL_NEIGHBOR_COUNT && maxExtent == Long.MAX_VALUE;
-        Side counterclockwise = createSide(false);
-        Side clockwise = createSide(true);
-        this.nearExtent = smallNetwork
-                ? Extent.WHOLE_RING
-                : new Extent(counterclockwise.getHorizon(), clockwise.getHorizon()).limit(maxExtent);
-        this.replicaExtent = new Extent(
-                        counterclockwise.getReplicaDistance(getColorQuota()),
-                        clockwise.getReplicaDistance(getColorQuota()))
-                .intersect(nearExtent)
-                .limit(getRadius(SELF_INDEX));
-        this.nearArc = toArc(nearExtent);
+        this.nodes = nodes;
+        this.ringNeighbors = ringNeighbors;
+        this.nearExtent = nearExtent;
+        this.limits = limits;
     }
 
     public Member getSelf() {
@@ -81,163 +57,123 @@ public final class NeighborView {
         return neighbors;
     }
 
+    public List<? extends Neighbor> getRingNeighbors() {
+        return ringNeighbors;
+    }
+
     public Neighbor getNeighbor(int index) {
         return neighbors.get(index - 1);
     }
 
-    public int getReplicaCount() {
-        return replicaCount;
+    public StorageNode getNode(int index) {
+        return nodes.get(index);
     }
 
-    /** The number of copies that each color holds. */
-    public int getColorQuota() {
-        return replicaCount / Color.COUNT;
+    /** The index of {@code neighbor}, or -1 if it is not in this view. */
+    public int findIndex(Neighbor neighbor) {
+        long origin = self.getLocation();
+        int index = Collections.binarySearch(
+                nodes,
+                StorageNode.of(neighbor.getMember(), StorageRange.NONE),
+                (first, second) -> Long.compareUnsigned(first.location() - origin, second.location() - origin));
+        return index > SELF_INDEX && getNeighbor(index).equals(neighbor) ? index : -1;
+    }
+
+    public StorageRange getOwnRange() {
+        return nodes.getFirst().range();
+    }
+
+    public int getReplicaCount() {
+        return limits.replicaCount();
+    }
+
+    public NodeSet getAllNodes() {
+        BitSet indexes = new BitSet();
+        indexes.set(0, nodes.size());
+        return new NodeSet(indexes);
     }
 
     /** All nodes but this one. */
-    public long getOtherNodes() {
-        return NodeSets.of(locations.length) - 1 - SELF;
+    public NodeSet getOtherNodes() {
+        return getAllNodes().without(SELF_INDEX);
     }
 
-    public long getNodes(ColorSet colors) {
-        long nodes = 0;
-        for (int colorIndex = 0; colorIndex < Color.COUNT; colorIndex++) {
-            nodes |= colors.contains(Color.ALL.get(colorIndex)) ? nodesByColor[colorIndex] : 0;
-        }
-        return nodes;
+    public NodeSet getNodes(ColorSet colors) {
+        return getAllNodes().filter(index -> colors.contains(nodes.get(index).color()));
     }
 
-    public long getOwnColorNodes() {
-        return nodesByColor[self.color().getIndex()];
+    public NodeSet selectNodes(Predicate<Neighbor> predicate) {
+        return getOtherNodes().filter(index -> predicate.test(getNeighbor(index)));
     }
 
-    public long selectNodes(Predicate<Neighbor> predicate) {
-        long nodes = 0;
-        for (int index = 1; index < locations.length; index++) {
-            nodes |= predicate.test(getNeighbor(index)) ? NodeSets.of(index) : 0;
-        }
-        return nodes;
+    /** Whether {@code location} is in this node's extent, so that the view contains its whole neighborhood. */
+    public boolean isInExtent(long location) {
+        return nodes.getFirst().arc().contains(location);
     }
 
-    /** Whether the network is so small that a color may be short of nodes. Any node may then have to fill in. */
-    public boolean isSmallNetwork() {
-        return smallNetwork;
-    }
-
-    /** The locations up to the farthest neighbors of this node's color. A copy elsewhere is no replica. */
+    /** The extent, and the locations up to the farthest ring neighbors of this color. Repair finds no copy elsewhere. */
     public Extent getNearExtent() {
         return nearExtent;
     }
 
     public boolean isNear(long location) {
-        return nearArc.contains(location);
-    }
-
-    /** The locations for which this node is one of the closest of its color whose range covers them. */
-    public Extent getReplicaExtent() {
-        return replicaExtent;
-    }
-
-    /** The locations for which repair may select this node. */
-    public Extent getRepairExtent() {
-        return smallNetwork ? nearExtent.limit(getRadius(SELF_INDEX)) : replicaExtent;
+        return toArc(nearExtent).contains(location);
     }
 
     public Arc toArc(Extent extent) {
         return extent.toArc(self.getLocation());
     }
 
-    public long getRadius(int index) {
-        return radii == null ? UNLIMITED_RADIUS : radii[index];
+    /** The locations whose replica set contains this node, or whose repair set does while it has capacity. */
+    public ArcSet getReplicaArcs() {
+        if (replicaArcs == null) {
+            replicaArcs = PlacementSweep.findReplicaArcs(nodes, limits);
+        }
+        return replicaArcs;
     }
 
-    public boolean isCovering(int index, long location) {
-        return Locations.getDistance(locations[index], location) <= getRadius(index);
+    /** The locations outside its radius at which this node keeps its copies. */
+    public ArcSet findFallbackArcs() {
+        return PlacementSweep.findFallbackArcs(nodes, limits);
     }
 
     public Placement getPlacement(long location) {
-        return new Placement(this, location, sortByDistance(location));
+        return new Placement(nodes, location, limits);
     }
 
-    long getSameColorNodes(int index) {
-        return nodesByColor[getColorIndex(index)];
+    /** Whether too few nodes have capacity for the keys at any of some evenly spaced locations in the extent. */
+    public boolean hasFullNeighborhood() {
+        Arc arc = nodes.getFirst().arc();
+        return IntStream.range(1, SAMPLED_PART_COUNT)
+                .mapToObj(part -> getPlacement(
+                        arc.getParts(part, part, SAMPLED_PART_COUNT).start()))
+                .anyMatch(placement -> isShortOfSpace(placement.getRepairSet()));
     }
 
-    /** This node's color, and those in which no unknown node is closer to {@code location} than the replica set. */
-    ColorSet getVisibleColors(long location, long replicaSet) {
-        int bits = 0;
-        for (int colorIndex = 0; colorIndex < Color.COUNT; colorIndex++) {
-            bits |= countHiddenMembers(colorIndex, location, replicaSet) == 0 ? 1 << colorIndex : 0;
-        }
-        return new ColorSet(bits);
+    /** Whether this view has the nodes for k copies, but {@code nodesWithSpace} are too few for an acknowledgement. */
+    public boolean isShortOfSpace(NodeSet nodesWithSpace) {
+        NodeSet advertised =
+                getAllNodes().filter(index -> !nodes.get(index).range().extent().equals(Extent.NONE));
+        return !isSufficient(nodesWithSpace) && isSufficient(advertised);
     }
 
-    /**
-     * The members of a color's replica set that may be unknown nodes. Those lie between the color's farthest neighbors on
-     * the two sides.
-     */
-    int countHiddenMembers(int colorIndex, long location, long replicaSet) {
-        long colorNodes = nodesByColor[colorIndex];
-        if (smallNetwork
-                || NodeSets.contains(colorNodes, SELF_INDEX)
-                || Long.bitCount(colorNodes) < 2 * RingView.NEIGHBORS_PER_COLOR_AND_SIDE) {
-            return 0;
-        }
-        long clockwiseEnd = locations[NodeSets.getIndex(colorNodes, RingView.NEIGHBORS_PER_COLOR_AND_SIDE - 1)];
-        long counterclockwiseEnd = locations[NodeSets.getIndex(colorNodes, RingView.NEIGHBORS_PER_COLOR_AND_SIDE)];
-        if (!Arc.between(counterclockwiseEnd, clockwiseEnd).contains(location)) {
-            return getColorQuota();
-        }
-        long knownDistance = Math.min(
-                Locations.getDistance(location, clockwiseEnd), Locations.getDistance(location, counterclockwiseEnd));
-        int hiddenCount = 0;
-        for (long members = colorNodes & replicaSet; members != 0; members &= members - 1) {
-            if (Locations.getDistance(location, locations[Long.numberOfTrailingZeros(members)]) > knownDistance) {
-                hiddenCount++;
-            }
-        }
-        return hiddenCount;
+    /** Whether copies on {@code holders} suffice for an acknowledgement. */
+    public boolean isSufficient(NodeSet holders) {
+        return countReplicas(holders).isSufficient(getReplicaCount());
     }
 
-    int getColorIndex(int index) {
-        int colorIndex = 0;
-        while (!NodeSets.contains(nodesByColor[colorIndex], index)) {
-            colorIndex++;
-        }
-        return colorIndex;
+    public Answer.ReplicaCount countReplicas(NodeSet holders) {
+        int[] counts = Placement.countByColor(nodes, holders);
+        return Answer.ReplicaCount.of(color -> counts[color.getIndex()]);
     }
 
-    private byte[] sortByDistance(long location) {
-        int nodeCount = locations.length;
-        int right = 0;
-        while (right < nodeCount
-                && Long.compareUnsigned(locations[right] - locations[0], location - locations[0]) <= 0) {
-            right++;
+    /** The k/2 closest nodes of each color in this view, whatever their ranges. */
+    public NodeSet findClosestNodes(long location) {
+        int[] counts = new int[Color.COUNT];
+        BitSet closest = new BitSet();
+        for (int index : Placement.sortByDistance(nodes, location)) {
+            closest.set(index, counts[nodes.get(index).color().getIndex()]++ < limits.getNeighborhoodSize());
         }
-        int left = right - 1;
-        right %= nodeCount;
-        byte[] order = new byte[nodeCount];
-        for (int rank = 0; rank < nodeCount; rank++) {
-            if (Long.compareUnsigned(location - locations[left], locations[right] - location) <= 0) {
-                order[rank] = (byte) left;
-                left = (left + nodeCount - 1) % nodeCount;
-            } else {
-                order[rank] = (byte) right;
-                right = (right + 1) % nodeCount;
-            }
-        }
-        return order;
-    }
-
-    private Side createSide(boolean clockwise) {
-        List<Side.Node> nodes = new ArrayList<>(RingView.NEIGHBORS_PER_COLOR_AND_SIDE);
-        for (int step = 1; step < locations.length && nodes.size() < RingView.NEIGHBORS_PER_COLOR_AND_SIDE; step++) {
-            int index = clockwise ? step : locations.length - step;
-            if (NodeSets.contains(getOwnColorNodes(), index)) {
-                long offset = locations[index] - locations[SELF_INDEX];
-                nodes.add(new Side.Node((clockwise ? offset : -offset) >>> 1, getRadius(index)));
-            }
-        }
-        return new Side(nodes);
+        return new NodeSet(closest);
     }
 }

@@ -1,50 +1,95 @@
 package org.zinder.zircon.core.placement;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Neighbor;
-import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
-import org.zinder.zircon.core.model.NodeId;
-import org.zinder.zircon.core.ring.RingSlots;
+import org.zinder.zircon.core.model.StorageRange;
 import org.zinder.zircon.core.ring.RingView;
+import org.zinder.zircon.core.support.Alarm;
 
-/** Keeps the current {@link NeighborView}, with the radii that nodes advertised, and detects a mass loss of neighbors. */
+/**
+ * Keeps the current {@link NeighborView}. The node advertises only as much of its required extent as it has searched or
+ * its ring links cover, so it knows every closer node of its color for a key in its extent ({@code ack-after-k}).
+ */
 public final class ViewTracker {
-    private static final long LOSS_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
-    /** Twice the share that the network must survive. A cut-off fifth loses about 0.8. */
-    private static final double MASS_LOSS_SHARE = 0.4;
+    private static final double SIGNIFICANT_SIZE_CHANGE = 1.15;
 
-    private static final int MIN_MASS_LOSS_COUNT = 4;
-    /** Longer than the size test needs to react once the ring has formed again. */
-    private static final long MASS_LOSS_HOLD_NANOS = Duration.ofSeconds(15).toNanos();
+    /** The first merges the notices of one event. The second limits the work while many nodes join. */
+    private static final Duration UPDATE_DELAY = Duration.ofMillis(50);
 
-    private static final int MAX_REMEMBERED_LOSS_COUNT = 2 * NeighborView.FULL_NEIGHBOR_COUNT;
-    private static final double SIGNIFICANT_SIZE_CHANGE = 1.5;
+    private static final Duration MIN_UPDATE_INTERVAL = Duration.ofMillis(500);
+
+    private static final Duration NOTICE_RETRY_DELAY = Duration.ofSeconds(2);
+
+    /** With more new ring neighbors than this share, as after a partition, the node searches its extent again. */
+    private static final double MAX_NEW_NEIGHBOR_SHARE = 0.25;
+
+    /** No honest extent is longer, so a longer one earns no link. */
+    private static final int MAX_PLAUSIBLE_EXTENT_GAPS = 2 * ExtentRule.MAX_EXTENT_GAPS;
 
     private final Scheduler scheduler;
-    private final NodeSettings settings;
+    private final Member self;
+    private final ColorLimits limits;
     private final RingView ring;
-    private final Map<NodeId, Long> limitedRadii = new HashMap<>(0);
-    private final LinkedHashMap<NodeId, Long> lossNanosByNode = new LinkedHashMap<>(0);
+    private final Runnable changeListener;
+    private final RangeTable ranges;
+    private final LossTracker losses;
+    private final NeighborSearch counterclockwiseSearch;
+    private final NeighborSearch clockwiseSearch;
+    private final Alarm updateAlarm;
     private NeighborView view;
+    private List<Peer> ringNeighbors = List.of();
+    private List<Peer> searchedRingNeighbors = List.of();
+    private Extent requiredExtent = Extent.NONE;
+    private StoreState storeState = new StoreState(StorageRange.UNLIMITED_RADIUS, 0, true);
     private int networkSize = 1;
-    private long holdUntilNanos;
+    private long nextUpdateNanos;
 
-    public ViewTracker(Scheduler scheduler, NodeSettings settings, RingView ring) {
-        this.scheduler = scheduler;
-        this.settings = settings;
+    /**
+     * What the local store contributes to the node's {@link StorageRange}.
+     *
+     * @param storedRadius the distance up to which the node may still have copies outside {@code radius}
+     */
+    public record StoreState(long radius, long storedRadius, boolean hasCapacity) {}
+
+    /** {@code changeListener} runs after a possible change of anything that this class reports. */
+    public ViewTracker(
+            Host host, NodeSettings settings, RingView ring, PeerTable peers, Dialer dialer, Runnable changeListener) {
+        this.scheduler = host.scheduler();
+        this.self = settings.self();
+        this.limits = new ColorLimits(settings.replicaCount());
         this.ring = ring;
-        this.view = new NeighborView(settings.self(), List.of(), limitedRadii, settings.replicaCount(), networkSize);
+        this.changeListener = changeListener;
+        this.ranges = new RangeTable(self.getLocation());
+        this.losses = new LossTracker(host.scheduler(), self.getLocation());
+        SearchEvents events = new SearchEvents();
+        this.counterclockwiseSearch = new NeighborSearch(host, peers, dialer, events, -1);
+        this.clockwiseSearch = new NeighborSearch(host, peers, dialer, events, 1);
+        this.updateAlarm = new Alarm(host.scheduler(), this::updateView);
+        this.view = new NeighborView(
+                self, List.of(), List.of(StorageNode.of(self, StorageRange.NONE)), List.of(), Extent.NONE, limits);
     }
 
     public NeighborView getView() {
         return view;
+    }
+
+    /** The estimated number of ring nodes. */
+    public int getNetworkSize() {
+        return Math.max(networkSize, view.getRingNeighbors().size() + 1);
     }
 
     /** Whether this node is in the main part of the network, and so may deny keys, confirm inserts and evict. */
@@ -52,81 +97,185 @@ public final class ViewTracker {
         return ring.isOnRing() && ring.isNetworkIntact() && getRemainingHoldNanos() == 0;
     }
 
+    /** Whether this node may count the copies of a key at {@code location}, or deny it. */
+    public boolean canCoordinate(long location) {
+        return view.isInExtent(location) && isAuthoritative();
+    }
+
+    /** Whether the node knows of no missing ring neighbor, and has searched all of its advertised extent. */
+    public boolean isSettled() {
+        return ring.isSettled()
+                && ringNeighbors.equals(view.getRingNeighbors())
+                && getVerifiedExtent().contains(view.getOwnRange().extent());
+    }
+
+    /** Whether the advertised extent has stopped growing, so that a key outside it is not this node's concern. */
+    public boolean isExtentComplete() {
+        return !view.getRingNeighbors().isEmpty() && getVerifiedExtent().contains(requiredExtent);
+    }
+
     /** The time for which a recent mass loss of neighbors still substitutes for the slower size test. */
     public long getRemainingHoldNanos() {
-        return Math.max(0, holdUntilNanos - scheduler.getNanoTime());
+        return losses.getRemainingHoldNanos();
     }
 
-    /** The neighbors that were lost in the last 30 s and have not reconnected. */
+    /** The ring neighbors that were lost in the last 30 s and have not reconnected. */
     public long countRecentLosses() {
-        long nowNanos = scheduler.getNanoTime();
-        return lossNanosByNode.values().stream()
-                .filter(lossNanos -> nowNanos - lossNanos <= LOSS_WINDOW_NANOS)
-                .count();
+        return losses.countRecentLosses();
     }
 
-    /** Rebuilds the view if the ring has changed. Returns the colors that lost a neighbor other than to a closer one. */
-    public ColorSet update() {
-        List<Neighbor> neighbors = ring.isOnRing() ? ring.getNeighbors() : List.of();
+    public void onRingChanged() {
         int size = ring.getNetworkSize();
-        if (neighbors.equals(view.getNeighbors())
-                && Math.max(size, networkSize) < SIGNIFICANT_SIZE_CHANGE * Math.min(size, networkSize)) {
-            return new ColorSet(0);
+        boolean resized = Math.max(size, networkSize) >= SIGNIFICANT_SIZE_CHANGE * Math.min(size, networkSize);
+        networkSize = resized ? size : networkSize;
+        List<Peer> current = ring.isOnRing() ? ring.getNeighbors() : List.of();
+        boolean replaced = !current.equals(ringNeighbors);
+        if (replaced) {
+            setRingNeighbors(current);
         }
-        networkSize = size;
-        int lostColorBits = 0;
-        for (Neighbor previous : view.getNeighbors()) {
-            Member member = previous.getMember();
-            if (!neighbors.contains(previous)) {
-                limitedRadii.remove(member.id());
-                if (RingSlots.isAmongNearest(settings.self().getLocation(), neighbors, member)) {
-                    lostColorBits |= ColorSet.of(member.color()).bits();
-                    lossNanosByNode.putLast(member.id(), scheduler.getNanoTime());
-                }
+        if (resized || replaced) {
+            scheduleUpdate();
+        }
+        resumeSearches();
+        changeListener.run();
+    }
+
+    public void onPeerChanged(Peer peer) {
+        if (!peer.isOnRing() && ranges.findEntry(peer) != null) {
+            updateAlarm.runWithin(0);
+        }
+    }
+
+    public void onRangeReported(Peer peer, StorageRange range) {
+        RangeTable.Entry entry = ranges.addPeer(peer);
+        entry.node = StorageNode.of(peer.getMember(), range);
+        advertiseRange(entry);
+        scheduleUpdate();
+    }
+
+    public void setStoreState(StoreState state) {
+        if (!state.equals(storeState)) {
+            storeState = state;
+            updateView();
+        }
+    }
+
+    /** The responsive nodes whose extents overlap {@code arc}, closest to it first. */
+    public Answer.Contacts listNodes(Arc arc) {
+        long center = arc.start() + (arc.span() >>> 1);
+        return new Answer.Contacts(ranges.listRingEntries().stream()
+                .filter(entry -> entry.node.arc().overlaps(arc) && !entry.peer.isSuspected())
+                .sorted(Comparator.comparingLong(entry -> Locations.getDistance(entry.node.location(), center)))
+                .limit(Answer.Contacts.MAX_COUNT)
+                .map(entry -> entry.peer.getContact())
+                .toList());
+    }
+
+    private void scheduleUpdate() {
+        updateAlarm.runWithin(Math.max(UPDATE_DELAY.toNanos(), nextUpdateNanos - scheduler.getNanoTime()));
+    }
+
+    private Extent getVerifiedExtent() {
+        return new Extent(counterclockwiseSearch.getVerifiedDistance(), clockwiseSearch.getVerifiedDistance());
+    }
+
+    private void updateView() {
+        updateAlarm.cancel();
+        nextUpdateNanos = scheduler.getNanoTime() + MIN_UPDATE_INTERVAL.toNanos();
+        List<RangeTable.Entry> entries = ranges.listRingEntries();
+        List<StorageNode> sameColorNodes = entries.stream()
+                .map(entry -> entry.node)
+                .filter(node -> node.color() == self.color())
+                .toList();
+        ExtentRule rule = new ExtentRule(self.getLocation(), sameColorNodes, limits, getNetworkSize());
+        requiredExtent = ringNeighbors.isEmpty()
+                ? Extent.NONE
+                : rule.getRequiredExtent(storeState.radius, storeState.storedRadius);
+        counterclockwiseSearch.setRequiredDistance(requiredExtent.counterclockwise());
+        clockwiseSearch.setRequiredDistance(requiredExtent.clockwise());
+        view = createView(entries, rule);
+        entries.forEach(this::advertiseRange);
+        resumeSearches();
+        changeListener.run();
+    }
+
+    private void setRingNeighbors(List<Peer> current) {
+        losses.onRingChanged(ringNeighbors, current);
+        current.stream().filter(peer -> !ringNeighbors.contains(peer)).forEach(ranges::addPeer);
+        ringNeighbors = current;
+        long newCount = ringNeighbors.stream()
+                .filter(peer -> !searchedRingNeighbors.contains(peer))
+                .count();
+        if (newCount > MAX_NEW_NEIGHBOR_SHARE * ringNeighbors.size()) {
+            searchedRingNeighbors = ringNeighbors;
+            counterclockwiseSearch.invalidate();
+            clockwiseSearch.invalidate();
+        }
+    }
+
+    /** Also holds the links of the view's nodes, and releases the others. */
+    private NeighborView createView(List<RangeTable.Entry> entries, ExtentRule rule) {
+        Extent ringExtent = rule.getRankExtent(RingView.NEIGHBORS_PER_COLOR_AND_SIDE);
+        Extent extent = new Extent(counterclockwiseSearch.getLinkedDistance(), clockwiseSearch.getLinkedDistance())
+                .union(ringExtent)
+                .intersect(requiredExtent);
+        List<Neighbor> neighbors = new ArrayList<>(entries.size());
+        List<StorageNode> nodes = new ArrayList<>(entries.size() + 1);
+        nodes.add(StorageNode.of(self, new StorageRange(extent, storeState.radius, storeState.hasCapacity)));
+        Arc requiredArc = requiredExtent.toArc(self.getLocation());
+        long maxExtent = ExtentRule.getGapDistance(MAX_PLAUSIBLE_EXTENT_GAPS, getNetworkSize());
+        for (RangeTable.Entry entry : entries) {
+            StorageNode node = entry.node;
+            boolean isNeighbor = node.range()
+                            .extent()
+                            .limit(maxExtent)
+                            .toArc(node.location())
+                            .overlaps(requiredArc)
+                    || ringNeighbors.contains(entry.peer)
+                    || (node.color() == self.color() && rule.isLimitedBy(requiredExtent, node));
+            entry.setHeld(isNeighbor);
+            if (isNeighbor) {
+                neighbors.add(entry.peer);
+                nodes.add(node);
             }
         }
-        updateHold(neighbors, lostColorBits != 0);
-        rebuildView(neighbors);
-        return new ColorSet(lostColorBits);
+        return new NeighborView(self, neighbors, nodes, ringNeighbors, extent.union(ringExtent.scale(2)), limits);
     }
 
-    /** Records the radius of this node or of a current neighbor, and returns whether that changed the view. */
-    public boolean setRadius(Member member, long radius) {
-        if (limitedRadii.getOrDefault(member.id(), NeighborView.UNLIMITED_RADIUS) == radius
-                || (!member.equals(settings.self())
-                        && view.selectNodes(neighbor -> neighbor.getMember().equals(member)) == 0)) {
-            return false;
+    private void advertiseRange(RangeTable.Entry entry) {
+        if (!entry.advertiseRange(view.getOwnRange())) {
+            updateAlarm.runWithin(NOTICE_RETRY_DELAY);
         }
-        if (radius == NeighborView.UNLIMITED_RADIUS) {
-            limitedRadii.remove(member.id());
-        } else {
-            limitedRadii.put(member.id(), radius);
-        }
-        rebuildView(view.getNeighbors());
-        return true;
     }
 
-    private void rebuildView(List<Neighbor> neighbors) {
-        view = new NeighborView(
-                settings.self(), List.copyOf(neighbors), limitedRadii, settings.replicaCount(), networkSize);
+    private void resumeSearches() {
+        if (ring.isSettled()) {
+            counterclockwiseSearch.resume();
+            clockwiseSearch.resume();
+        }
     }
 
-    /** A node that has reconnected is not lost, so replaced links and a flapping neighbor cause no hold. */
-    private void updateHold(List<Neighbor> neighbors, boolean neighborLost) {
-        if (lossNanosByNode.isEmpty()) {
-            return;
+    private final class SearchEvents implements NeighborSearch.Listener {
+        @Override
+        public NeighborView getView() {
+            return view;
         }
-        long nowNanos = scheduler.getNanoTime();
-        lossNanosByNode.values().removeIf(lossNanos -> nowNanos - lossNanos > LOSS_WINDOW_NANOS);
-        neighbors.forEach(
-                neighbor -> lossNanosByNode.remove(neighbor.getMember().id()));
-        while (lossNanosByNode.size() > MAX_REMEMBERED_LOSS_COUNT) {
-            lossNanosByNode.pollFirstEntry();
+
+        @Override
+        public int getNetworkSize() {
+            return ViewTracker.this.getNetworkSize();
         }
-        if (lossNanosByNode.size() < MIN_MASS_LOSS_COUNT) {
-            holdUntilNanos = 0;
-        } else if (neighborLost && lossNanosByNode.size() >= MASS_LOSS_SHARE * neighbors.size()) {
-            holdUntilNanos = nowNanos + MASS_LOSS_HOLD_NANOS;
+
+        @Override
+        public boolean addPeer(Peer peer) {
+            boolean isNew = ranges.findEntry(peer) == null;
+            advertiseRange(ranges.addPeer(peer));
+            return isNew;
+        }
+
+        @Override
+        public void onSearchAdvanced() {
+            updateView();
         }
     }
 }

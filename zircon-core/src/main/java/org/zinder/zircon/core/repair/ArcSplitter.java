@@ -10,7 +10,7 @@ import org.zinder.zircon.core.message.StorageAnswer.Comparison;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 
 /** Turns the part summaries of an arc into the smaller arcs in which some neighbor has keys that this node may lack. */
 final class ArcSplitter {
@@ -29,33 +29,33 @@ final class ArcSplitter {
      * @param knownNodes the nodes that have exactly the own and the previously listed keys, and need not be asked
      * @param listable whether every node reported so few keys that it must answer with a list
      */
-    record Step(Arc arc, List<Long> groups, long knownNodes, boolean listable) {
-        Step without(long nodes) {
-            List<Long> remainingGroups = groups.stream()
-                    .map(group -> group & ~nodes)
-                    .filter(group -> group != 0)
+    record Step(Arc arc, List<NodeSet> groups, NodeSet knownNodes, boolean listable) {
+        Step without(NodeSet nodes) {
+            List<NodeSet> remainingGroups = groups.stream()
+                    .map(group -> group.without(nodes))
+                    .filter(group -> !group.isEmpty())
                     .toList();
-            return new Step(arc, remainingGroups, knownNodes & ~nodes, listable);
+            return new Step(arc, remainingGroups, knownNodes.without(nodes), listable);
         }
 
         boolean isEmpty() {
-            return groups.isEmpty() && knownNodes == 0;
+            return groups.isEmpty() && knownNodes.isEmpty();
         }
 
-        long getAskedNodes() {
-            return groups.stream().reduce(0L, (nodes, group) -> nodes | group);
+        NodeSet getAskedNodes() {
+            return groups.stream().reduce(NodeSet.EMPTY, NodeSet::with);
         }
     }
 
     /** {@code listedKeys} are the keys in {@code arc} that the previous reconciliation found missing. */
-    ArcSplitter(Arc arc, List<KeySummary> ownParts, List<ChunkKey> listedKeys, long knownNodes) {
+    ArcSplitter(Arc arc, List<KeySummary> ownParts, List<ChunkKey> listedKeys, NodeSet knownNodes) {
         this.arc = arc;
         this.ownParts = ownParts;
         List<KeySummary> listedParts = summarizeParts(arc, listedKeys);
         this.knownParts = IntStream.range(0, Comparison.PART_COUNT)
                 .mapToObj(index -> KeySummary.sum(List.of(ownParts.get(index), listedParts.get(index))))
                 .toList();
-        NodeSets.forEach(knownNodes, index -> partsByNode.put(index, knownParts));
+        knownNodes.forEach(index -> partsByNode.put(index, knownParts));
     }
 
     static List<KeySummary> summarizeParts(Arc arc, List<ChunkKey> keys) {
@@ -96,16 +96,17 @@ final class ArcSplitter {
     private static boolean isMergeable(Step first, Step second) {
         return !second.isEmpty()
                 && first.groups().isEmpty() == second.groups().isEmpty()
-                && first.knownNodes() == second.knownNodes();
+                && first.knownNodes().equals(second.knownNodes());
     }
 
     private Step createStep(int first, int last) {
-        Map<KeySummary, Long> nodesBySummary = new LinkedHashMap<>();
-        partsByNode.forEach((index, parts) ->
-                nodesBySummary.merge(sumParts(parts, first, last), NodeSets.of(index), (nodes, node) -> nodes | node));
+        Map<KeySummary, NodeSet> nodesBySummary = new LinkedHashMap<>();
+        partsByNode.forEach(
+                (index, parts) -> nodesBySummary.merge(sumParts(parts, first, last), NodeSet.of(index), NodeSet::with));
         nodesBySummary.remove(KeySummary.EMPTY);
         nodesBySummary.remove(sumParts(ownParts, first, last));
-        long knownNodes = Objects.requireNonNullElse(nodesBySummary.remove(sumParts(knownParts, first, last)), 0L);
+        NodeSet knownNodes =
+                Objects.requireNonNullElse(nodesBySummary.remove(sumParts(knownParts, first, last)), NodeSet.EMPTY);
         return new Step(
                 arc.getParts(first, last, Comparison.PART_COUNT),
                 List.copyOf(nodesBySummary.values()),

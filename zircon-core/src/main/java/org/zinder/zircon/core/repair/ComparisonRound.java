@@ -9,7 +9,7 @@ import org.zinder.zircon.core.message.StorageAnswer.Comparison;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.placement.NeighborView;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 
 /**
  * Asks a set of neighbors for their keys in one arc. Of neighbors that reported the same summary it asks only two: a
@@ -23,10 +23,10 @@ final class ComparisonRound {
     private final NeighborView view;
     private final StorageQuery.Compare query;
     private final Consumer<ComparisonRound> callback;
-    private final @Nullable Comparison[] answers = new Comparison[Long.SIZE];
-    private List<Long> groups = List.of();
-    private long askedNodes;
-    private long awaitedNodes;
+    private final @Nullable Comparison[] answers;
+    private List<NodeSet> groups = List.of();
+    private NodeSet askedNodes = NodeSet.EMPTY;
+    private NodeSet awaitedNodes = NodeSet.EMPTY;
     private int slowestIndex;
     private long latestAnswerNanos;
     private long slowestDelayNanos;
@@ -35,19 +35,20 @@ final class ComparisonRound {
             RepairContext context, NeighborView view, StorageQuery.Compare query, Consumer<ComparisonRound> callback) {
         this.context = context;
         this.view = view;
+        this.answers = new Comparison[view.getNeighbors().size() + 1];
         this.query = query;
         this.callback = callback;
     }
 
     /** Each of {@code nodeGroups} is a non-empty set of nodes that are expected to give the same answer. */
-    void start(List<Long> nodeGroups) {
+    void start(List<NodeSet> nodeGroups) {
         groups = nodeGroups;
         latestAnswerNanos = context.getNanoTime();
-        for (long group : groups) {
-            long remaining = group;
-            for (int count = 0; count < REPRESENTATIVE_COUNT && remaining != 0; count++) {
-                int index = NodeSets.drawIndex(remaining, context.host().random());
-                remaining &= ~NodeSets.of(index);
+        for (NodeSet group : groups) {
+            NodeSet remaining = group;
+            for (int count = 0; count < REPRESENTATIVE_COUNT && !remaining.isEmpty(); count++) {
+                int index = remaining.drawIndex(context.host().random());
+                remaining = remaining.without(index);
                 askNode(index);
             }
         }
@@ -72,8 +73,8 @@ final class ComparisonRound {
     }
 
     private void askNode(int index) {
-        askedNodes |= NodeSets.of(index);
-        awaitedNodes |= NodeSets.of(index);
+        askedNodes = askedNodes.with(index);
+        awaitedNodes = awaitedNodes.with(index);
         context.client().request(view, index, query, TIMEOUT, answer -> onAnswer(index, answer));
     }
 
@@ -84,33 +85,31 @@ final class ComparisonRound {
         slowestIndex = index;
         slowestDelayNanos = context.getNanoTime() - latestAnswerNanos;
         latestAnswerNanos = context.getNanoTime();
-        awaitedNodes &= ~NodeSets.of(index);
-        if (awaitedNodes == 0) {
+        awaitedNodes = awaitedNodes.without(index);
+        if (awaitedNodes.isEmpty()) {
             groups.forEach(this::completeGroup);
-            if (awaitedNodes == 0) {
+            if (awaitedNodes.isEmpty()) {
                 callback.accept(this);
             }
         }
     }
 
-    private void completeGroup(long group) {
-        long representatives = group & askedNodes;
-        Comparison first = answers[Long.numberOfTrailingZeros(representatives)];
-        Comparison second = answers[Long.SIZE - 1 - Long.numberOfLeadingZeros(representatives)];
-        long others = group & ~askedNodes;
-        if (others == 0) {
+    private void completeGroup(NodeSet group) {
+        NodeSet representatives = group.intersect(askedNodes);
+        Comparison first = answers[representatives.getFirst()];
+        Comparison second = answers[representatives.getLast()];
+        NodeSet others = group.without(askedNodes);
+        if (others.isEmpty()) {
             return;
         }
         if (first != null
                 && second != null
                 && first.keys().equals(second.keys())
                 && first.parts().equals(second.parts())) {
-            askedNodes |= others;
-            NodeSets.forEach(
-                    others,
-                    index -> answers[index] = new Comparison(view.getRadius(index), first.keys(), first.parts()));
+            askedNodes = askedNodes.with(others);
+            others.forEach(index -> answers[index] = first);
         } else {
-            NodeSets.forEach(others, this::askNode);
+            others.forEach(this::askNode);
         }
     }
 

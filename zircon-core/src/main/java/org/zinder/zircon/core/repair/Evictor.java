@@ -1,134 +1,176 @@
 package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.StorageRange;
+import org.zinder.zircon.core.placement.ExtentRule;
 import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.placement.NodeSet;
+import org.zinder.zircon.core.placement.Placement;
 import org.zinder.zircon.core.placement.ReplicaPoll;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
 import org.zinder.zircon.core.support.Counters;
 
 /**
- * Frees space by deleting copies outside the node's range, each only after k other nodes have confirmed theirs.
+ * Frees space by deleting copies of keys whose replica set does not contain this node, each only after k other nodes have
+ * confirmed theirs.
  *
  * <p>Only committed copies count, and a copy is not committed from the start of its count to the end of its deletion.
  * So the k copies that the last count of a key found all remain, however evictions interleave ({@code durable}).
  */
 final class Evictor {
-    private static final double TARGET_FILL_LEVEL = 0.9;
+
     private static final int BATCH_SIZE = 8;
-    /** After this many batches without a deletion the neighbors have not taken over yet, or are full too. */
-    private static final int MAX_UNPRODUCTIVE_BATCHES = 8;
+
+    /** Adjacent keys have the same holders, so after a failure a pass skips up to this many gaps between nodes. */
+    private static final double MAX_SKIPPED_GAPS = 0.5;
 
     private final RepairContext context;
     private final RemoteCounter remoteCounter;
     private final Runnable spaceListener;
     private final KeySweep sweep;
-    private final Alarm retryAlarm;
-    private final Backoff retryBackoff;
+    private final Alarm passAlarm;
+    private final Backoff passBackoff;
 
     /** At most {@link #BATCH_SIZE}. */
     private final Set<ChunkKey> evictingKeys = new HashSet<>(0);
 
-    private int unproductiveBatchCount;
+    /** What remains of the running pass. */
+    private final Deque<Arc> arcs = new ArrayDeque<>(0);
+
+    private long radius = StorageRange.UNLIMITED_RADIUS;
     private boolean active;
+    private boolean batchProductive;
 
     Evictor(RepairContext context, Runnable spaceListener) {
         this.context = context;
-        this.remoteCounter = new RemoteCounter(context, /* committedOnly= */ true);
+        this.remoteCounter = new RemoteCounter(context);
         this.spaceListener = spaceListener;
-        this.sweep = new KeySweep(context, BATCH_SIZE, this::evictIfReplicated);
-        this.retryAlarm = context.createAlarm(this::runBatch);
-        // Neighbors take over within a minute or two, and the disk accepts no chunk until a retry notices.
-        this.retryBackoff = new Backoff(
-                Duration.ofSeconds(5), Duration.ofSeconds(30), context.host().random());
+        this.sweep = new KeySweep(context, BATCH_SIZE, this::evictIfRedundant);
+        this.passAlarm = context.createAlarm(this::startPass);
+        this.passBackoff = new Backoff(
+                Duration.ofSeconds(4), Duration.ofMinutes(10), context.host().random());
     }
 
-    /** Evicts until the store is below {@link #TARGET_FILL_LEVEL}. */
-    void start() {
-        if (!active) {
+    /** Starts the passes if the store needs space, and hastens them if {@code currentRadius} is narrower than before. */
+    void onRadiusChecked(long currentRadius) {
+        if (currentRadius < radius || (!active && context.getFillLevel() >= FillLevels.EVICTION_START)) {
             active = true;
-            retryBackoff.reset();
-            runBatch();
+            passBackoff.reset();
+            passAlarm.runWithin(0);
         }
+        radius = currentRadius;
     }
 
     boolean isEvicting(ChunkKey key) {
         return evictingKeys.contains(key);
     }
 
+    /** The copies outside the radius come first, since repair does not count them. */
+    private void startPass() {
+        if (arcs.isEmpty()) {
+            NeighborView view = context.getView();
+            ArcSet evictable = view.getReplicaArcs().getComplement();
+            ArcSet inRadius = ArcSet.of(view.toArc(view.getOwnRange().extent().limit(radius)));
+            arcs.addAll(evictable.intersect(inRadius.getComplement()).listArcs());
+            arcs.addAll(evictable.intersect(inRadius).listArcs());
+            startNextArc();
+        }
+    }
+
+    private void startNextArc() {
+        if (arcs.peekFirst() instanceof Arc arc) {
+            sweep.setCursor(arc.start());
+        }
+        runBatch();
+    }
+
     private void runBatch() {
-        Arc retainedArc = getRetainedArc();
-        if (context.getFillLevel() <= TARGET_FILL_LEVEL || retainedArc.isWholeRing()) {
-            active = false;
-        } else if (!context.views().isAuthoritative()) {
-            retryAlarm.runWithin(retryBackoff.nextDelay());
-        } else {
-            unproductiveBatchCount++;
-            sweep.runBatch(retainedArc.getComplement(), this::onBatchFinished);
+        active = radius != StorageRange.UNLIMITED_RADIUS || context.getFillLevel() > FillLevels.EVICTION_STOP;
+        if (!active || arcs.isEmpty() || !canEvict()) {
+            arcs.clear();
+            if (active) {
+                passAlarm.runWithin(passBackoff.nextDelay());
+            }
+            return;
         }
+        Arc arc = arcs.getFirst();
+        sweep.setBatchSize(batchProductive ? BATCH_SIZE : 1);
+        batchProductive = false;
+        sweep.runBatch(arc, hasMore -> {
+            if (hasMore && (batchProductive || sweep.trySkip(arc, drawSkipDistance()))) {
+                runBatch();
+            } else {
+                arcs.removeFirst();
+                startNextArc();
+            }
+        });
     }
 
-    private void onBatchFinished(boolean hasMore) {
-        if (unproductiveBatchCount == 0 || (hasMore && unproductiveBatchCount < MAX_UNPRODUCTIVE_BATCHES)) {
-            runBatch();
-        } else {
-            unproductiveBatchCount = 0;
-            retryAlarm.runWithin(retryBackoff.nextDelay());
-        }
+    private long drawSkipDistance() {
+        return ExtentRule.getGapDistance(
+                context.host().random().nextDouble(MAX_SKIPPED_GAPS),
+                context.views().getNetworkSize());
     }
 
-    private Arc getRetainedArc() {
-        NeighborView view = context.getView();
-        return view.toArc(view.getNearExtent().limit(view.getRadius(NeighborView.SELF_INDEX)));
+    private boolean canEvict() {
+        return context.views().isAuthoritative() && context.getStore().isWritable();
     }
 
-    private void evictIfReplicated(ChunkKey key, Runnable sweepCompletion) {
+    private void evictIfRedundant(ChunkKey key, Runnable sweepCompletion) {
         evictingKeys.add(key);
         Runnable completion = () -> {
             evictingKeys.remove(key);
             sweepCompletion.run();
         };
-        confirmReplicas(key, confirmed -> {
-            if (!confirmed
-                    || getRetainedArc().contains(key.getLocation())
-                    || !context.views().isAuthoritative()) {
+        confirmRedundancy(key, confirmed -> {
+            if (!confirmed || context.getView().getReplicaArcs().contains(key.getLocation()) || !canEvict()) {
                 completion.run();
                 return;
             }
             context.getStore().delete(key, () -> {
-                context.counters().increment(Counters.Event.EVICTED_CHUNKS);
-                unproductiveBatchCount = 0;
-                retryBackoff.reset();
-                spaceListener.run();
+                if (context.getStore().isWritable()) {
+                    context.counters().increment(Counters.Event.EVICTED_CHUNKS);
+                    batchProductive = true;
+                    passBackoff.reset();
+                    spaceListener.run();
+                }
                 completion.run();
             });
         });
     }
 
-    private void confirmReplicas(ChunkKey key, Consumer<Boolean> callback) {
+    private void confirmRedundancy(ChunkKey key, Consumer<Boolean> callback) {
         NeighborView view = context.getView();
-        int quota = view.getColorQuota();
-        int otherColorsQuota = view.getReplicaCount() - quota;
-        if (!view.isNear(key.getLocation())) {
-            remoteCounter.countAllColors(
-                    key, (own, others) -> callback.accept(own >= quota && others >= otherColorsQuota));
-            return;
-        }
-        long polled = view.getPlacement(key.getLocation()).getNeighborhood() & view.getOtherNodes();
-        ReplicaPoll.start(context.client(), view, polled, key, KeyState.COMMITTED::equals, holders -> {
-            if (Long.bitCount(holders) >= view.getReplicaCount()) {
-                callback.accept(true);
-            } else if (!view.isSmallNetwork() && Long.bitCount(holders & view.getOwnColorNodes()) >= quota) {
-                remoteCounter.countOtherColors(key, count -> callback.accept(count >= otherColorsQuota));
+        if (!view.isInExtent(key.getLocation())) {
+            if (context.views().isExtentComplete()) {
+                remoteCounter.confirmReplicas(key, callback);
             } else {
                 callback.accept(false);
             }
-        });
+            return;
+        }
+        Placement placement = view.getPlacement(key.getLocation());
+        NodeSet polled = placement.getCandidates().without(NeighborView.SELF_INDEX);
+        Predicate<NodeSet> isSufficient = holders -> placement.isRedundant(NeighborView.SELF_INDEX, holders);
+        if (isSufficient.test(polled)) {
+            new ReplicaPoll(
+                            KeyState.COMMITTED::equals,
+                            isSufficient,
+                            holders -> callback.accept(isSufficient.test(holders)))
+                    .start(context.client(), view, polled, key);
+        } else {
+            callback.accept(false);
+        }
     }
 }

@@ -11,7 +11,7 @@ final class KeySweep {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
     private final RepairContext context;
-    private final int batchSize;
+    private int batchSize;
     private final BiConsumer<ChunkKey, Runnable> action;
     private long cursor;
     private int openCount;
@@ -25,6 +25,17 @@ final class KeySweep {
 
     void setCursor(long location) {
         cursor = location;
+    }
+
+    void setBatchSize(int size) {
+        batchSize = size;
+    }
+
+    /** Advances the cursor by {@code distance}. Returns false if that passes the end of {@code arc}. */
+    boolean trySkip(Arc arc, long distance) {
+        boolean inside = Long.compareUnsigned(distance, arc.getEnd() - cursor) <= 0;
+        cursor += distance;
+        return inside;
     }
 
     /**

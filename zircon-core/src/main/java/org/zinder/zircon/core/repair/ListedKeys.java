@@ -1,12 +1,13 @@
 package org.zinder.zircon.core.repair;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.placement.NeighborView;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 
 /**
  * The keys that neighbors listed and this node lacks, with their holders. The node does not deny these keys, forwards a
@@ -16,12 +17,14 @@ final class ListedKeys {
     /** 7 MiB, and the keys of a mean store. A node abstains on the part of its range that did not fit. */
     private static final int MAX_KEY_COUNT = 131_072;
 
-    private static final long[] NO_HOLDERS = new long[0];
-
     private final NeighborView view;
     private final long origin;
     private final List<ChunkKey> keys = new ArrayList<>();
-    private long[] holderSets = NO_HOLDERS;
+    private final List<NodeSet> holderSets = new ArrayList<>();
+
+    /** Adjacent keys mostly have the same holders, and share one instance. */
+    private final Map<NodeSet, NodeSet> distinctHolderSets = new HashMap<>();
+
     private boolean truncated;
 
     ListedKeys(NeighborView view, long origin) {
@@ -30,15 +33,12 @@ final class ListedKeys {
     }
 
     /** Keys are added clockwise from the origin. {@code holders} refers to this list's view. */
-    void addKey(ChunkKey key, long holders) {
+    void addKey(ChunkKey key, NodeSet holders) {
         if (keys.size() == MAX_KEY_COUNT) {
             truncated = true;
             return;
         }
-        if (keys.size() == holderSets.length) {
-            holderSets = Arrays.copyOf(holderSets, Math.max(8, 2 * keys.size()));
-        }
-        holderSets[keys.size()] = holders;
+        holderSets.add(distinctHolderSets.computeIfAbsent(holders, _ -> holders));
         keys.add(key);
     }
 
@@ -52,15 +52,15 @@ final class ListedKeys {
     }
 
     /** The nodes of {@code currentView} that listed the key at {@code location}. */
-    long findHolders(long location, NeighborView currentView) {
+    NodeSet findHolders(long location, NeighborView currentView) {
         int index = findIndex(location);
         if (index < 0) {
-            return 0;
+            return NodeSet.EMPTY;
         }
-        long holders = holderSets[index];
+        NodeSet holders = holderSets.get(index);
         return currentView.selectNodes(neighbor -> {
-            int listIndex = view.getNeighbors().indexOf(neighbor);
-            return listIndex >= 0 && NodeSets.contains(holders, listIndex + 1);
+            int listIndex = view.findIndex(neighbor);
+            return listIndex >= 0 && holders.contains(listIndex);
         });
     }
 
@@ -73,7 +73,7 @@ final class ListedKeys {
             if (!arc.contains(keys.get(index).getLocation())) {
                 break;
             }
-            if (Long.bitCount(holderSets[index]) > 1) {
+            if (holderSets.get(index).size() > 1) {
                 corroborated.add(keys.get(index));
             }
         }

@@ -2,6 +2,7 @@ package org.zinder.zircon.core.repair;
 
 import java.util.Comparator;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.placement.NodeSet;
 
 /** A chunk that this node should copy from one of the nodes that listed it. */
 final class PullTask {
@@ -15,13 +16,13 @@ final class PullTask {
     final boolean soleHolder;
     final long distance;
     /** The holders that have not failed yet, as nodes of the view of the reconciliation. */
-    long sources;
+    NodeSet sources;
 
-    PullTask(ChunkKey key, long holders, int priority, boolean critical, long distance) {
+    PullTask(ChunkKey key, NodeSet holders, int priority, boolean critical, long distance) {
         this.key = key;
         this.priority = priority;
         this.critical = critical;
-        this.soleHolder = Long.bitCount(holders) == 1;
+        this.soleHolder = holders.size() == 1;
         this.distance = distance;
         this.sources = holders;
     }

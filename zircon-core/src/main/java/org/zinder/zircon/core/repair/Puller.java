@@ -18,7 +18,7 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborView;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Counters;
 
@@ -38,8 +38,6 @@ final class Puller {
     private static final long MIN_BUSY_DELAY_NANOS = Duration.ofMillis(500).toNanos();
     private static final long FAILURE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long DOWNLOAD_BURST_NANOS = Duration.ofMillis(100).toNanos();
-    /** The rest of the capacity is kept for inserts. */
-    private static final double MAX_FILL_LEVEL = 0.97;
 
     /** Copying yields the processor to fetches, unless few copies are left. */
     private static final Duration OVERLOADED_PULL_DELAY = Duration.ofSeconds(2);
@@ -69,6 +67,9 @@ final class Puller {
 
         /** The queue is empty, but chunks are still missing. {@code failed} is false if they only did not fit it. */
         void onPlanExhausted(boolean failed);
+
+        /** The store has no space for the next copy, of {@code costBytes}. */
+        void onPullBlocked(long costBytes);
     }
 
     Puller(RepairContext context, SourceHealth health, Listener listener) {
@@ -104,9 +105,10 @@ final class Puller {
     }
 
     void dispatchTasks() {
-        while (!tasks.isEmpty()
-                && openPulls.size() < (paced ? MAX_OPEN_PULLS : NAIVE_MAX_OPEN_PULLS)
-                && context.getFillLevel() < MAX_FILL_LEVEL) {
+        while (!tasks.isEmpty() && openPulls.size() < (paced ? MAX_OPEN_PULLS : NAIVE_MAX_OPEN_PULLS)) {
+            if (!checkSpace(tasks.getFirst())) {
+                return;
+            }
             long delayNanos = nextStartNanos - context.getNanoTime();
             if (delayNanos > 0) {
                 alarm.runWithin(delayNanos);
@@ -121,15 +123,24 @@ final class Puller {
         }
     }
 
+    /** Whether the copy of {@code task} fits the store together with those of the open pulls. */
+    private boolean checkSpace(PullTask task) {
+        long costBytes = context.getStore().getCostBytes(task.key);
+        if (!RangeController.canPull(context.getStore(), costBytes)) {
+            listener.onPullBlocked(costBytes);
+        }
+        return RangeController.canPull(context.getStore(), (openPulls.size() + 1) * costBytes);
+    }
+
     private boolean startNextTask() {
-        long available = view.selectNodes(this::isAvailable);
+        NodeSet available = view.selectNodes(this::isAvailable);
         for (int taskIndex = 0; taskIndex < tasks.size(); taskIndex++) {
             PullTask task = tasks.get(taskIndex);
             if (context.getNanoTime() < graceEndNanos && !hasFewCopies(task)) {
                 alarm.runWithin(graceEndNanos - context.getNanoTime());
                 return false;
             }
-            if ((task.sources & available) != 0) {
+            if (task.sources.intersects(available)) {
                 if (context.getNanoTime() < yieldEndNanos
                         && !hasFewCopies(task)
                         && !throttle.tryAcquire(OVERLOADED_PULL_DELAY, alarm)) {
@@ -137,7 +148,7 @@ final class Puller {
                 }
                 tasks.remove(taskIndex);
                 if (!openPulls.containsKey(task.key) && isStillCovered(task)) {
-                    startPull(task, selectSource(task.sources & available));
+                    startPull(task, selectSource(task.sources.intersect(available)));
                 }
                 return true;
             }
@@ -160,13 +171,13 @@ final class Puller {
     }
 
     private boolean isStillCovered(PullTask task) {
-        NeighborView current = context.getView();
-        return current.toArc(current.getRepairExtent()).contains(task.key.getLocation());
+        return context.getView().getReplicaArcs().contains(task.key.getLocation());
     }
 
-    private int selectSource(long candidates) {
-        long idle = candidates & view.selectNodes(source -> !source.isSuspected() && countOpenPulls(source) == 0);
-        return NodeSets.drawIndex(idle != 0 ? idle : candidates, context.host().random());
+    private int selectSource(NodeSet candidates) {
+        NodeSet idle = candidates.filter(
+                index -> !view.getNeighbor(index).isSuspected() && countOpenPulls(view.getNeighbor(index)) == 0);
+        return (idle.isEmpty() ? candidates : idle).drawIndex(context.host().random());
     }
 
     private int countOpenPulls(Neighbor source) {
@@ -240,7 +251,7 @@ final class Puller {
                 health.postpone(source, Math.max(MIN_BUSY_DELAY_NANOS, getUploadNanos() / 2));
             } else {
                 recordFailure(answer);
-                task.sources &= ~NodeSets.of(sourceIndex);
+                task.sources = task.sources.without(sourceIndex);
             }
             requeueTask();
             finishWithoutTransfer();
@@ -266,14 +277,14 @@ final class Puller {
         private void removeSource() {
             context.counters().increment(Counters.Event.REPAIR_QUARANTINES);
             incomplete = true;
-            long remaining = view.selectNodes(neighbor -> !neighbor.equals(source));
-            tasks.forEach(queued -> queued.sources &= remaining);
-            tasks.removeIf(queued -> queued.sources == 0);
+            NodeSet remaining = view.selectNodes(neighbor -> !neighbor.equals(source));
+            tasks.forEach(queued -> queued.sources = queued.sources.intersect(remaining));
+            tasks.removeIf(queued -> queued.sources.isEmpty());
         }
 
         @SuppressWarnings("ReferenceEquality")
         private void requeueTask() {
-            if (task.sources == 0 || queue != tasks) {
+            if (task.sources.isEmpty() || queue != tasks) {
                 incomplete = true;
                 return;
             }

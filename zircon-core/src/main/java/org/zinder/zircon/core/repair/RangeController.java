@@ -2,134 +2,199 @@ package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.zinder.zircon.core.host.ChunkStore;
-import org.zinder.zircon.core.host.TrafficClass;
-import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
-import org.zinder.zircon.core.model.KeySummary;
-import org.zinder.zircon.core.placement.Extent;
-import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.model.StorageRange;
+import org.zinder.zircon.core.placement.ExtentRule;
+import org.zinder.zircon.core.placement.ViewTracker;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
 
 /** Narrows the advertised radius when the store fills up or fails, so that the next closest nodes take over. */
 final class RangeController {
-    /** At this fill level the node narrows its range and starts to evict. */
-    static final double FULL_LEVEL = 0.95;
 
-    /** The share of the capacity that the keys inside the radius take after a change, and the limits that cause one. */
-    private static final double TARGET_SHARE = 0.85;
+    private static final double WIDENING_FACTOR = 1.15;
 
-    private static final double NARROWING_SHARE = 0.88;
-    private static final double WIDENING_SHARE = 0.75;
-    private static final double MAX_WIDENING_FACTOR = 2;
-    private static final long MIN_WIDENED_RADIUS = 1L << 40;
-    private static final int PART_COUNT = 128;
+    /** The time that the node gets to pull the keys of one step. */
+    private static final Duration WIDENING_INTERVAL = Duration.ofMinutes(5);
+
     private static final int MAX_CONSECUTIVE_WRITE_FAILURES = 8;
     private static final Duration ADJUST_DELAY = Duration.ofSeconds(1);
 
     private final RepairContext context;
+    private final KeyCounter counter;
     private final Runnable adjustListener;
     private final Alarm adjustAlarm;
     private final Backoff suspensionBackoff;
-    private long radius = NeighborView.UNLIMITED_RADIUS;
+    private long radius = StorageRange.UNLIMITED_RADIUS;
+    private long storedRadius;
+    private long nextWideningNanos;
+    private long pullCostBytes = Chunk.SIZE_BYTES;
     private int writeFailureCount;
+    private boolean hasCapacity = true;
     private boolean suspended;
     private boolean adjusting;
 
     /** {@code adjustListener} runs after the radius was checked, whether or not it changed. */
     RangeController(RepairContext context, Runnable adjustListener) {
         this.context = context;
+        this.counter =
+                new KeyCounter(context.getStore(), context.getView().getSelf().getLocation());
         this.adjustListener = adjustListener;
         this.adjustAlarm = context.createAlarm(this::adjustRadius);
         this.suspensionBackoff = new Backoff(
                 Duration.ofSeconds(10), Duration.ofMinutes(10), context.host().random());
     }
 
+    /** Whether repair may add {@code sizeBytes} to {@code store}. */
+    static boolean canPull(ChunkStore store, long sizeBytes) {
+        return store.getUsedBytes() + sizeBytes <= FillLevels.PULL_STOP * store.getCapacityBytes();
+    }
+
+    /** The radius is not saved, so a store that was full before a restart resumes with the one that its keys imply. */
+    void start() {
+        adjustRadius(FillLevels.EVICTION_START);
+    }
+
+    /** The radius for lack of space, whether or not the disk works. */
+    long getRadius() {
+        return radius;
+    }
+
     void onWriteFinished(ChunkKey key, boolean written) {
-        ChunkStore store = context.getStore();
-        boolean hasSpace = store.getUsedBytes() + store.getCostBytes(key) <= store.getCapacityBytes();
         if (written) {
             writeFailureCount = 0;
             suspensionBackoff.reset();
-        } else if (hasSpace && ++writeFailureCount >= MAX_CONSECUTIVE_WRITE_FAILURES && !suspended) {
+        } else if (context.getStore().hasSpaceFor(key)
+                && ++writeFailureCount >= MAX_CONSECUTIVE_WRITE_FAILURES
+                && !suspended) {
             suspendRange();
         }
-        if (!hasSpace || context.getFillLevel() >= FULL_LEVEL) {
+        onStoreChanged();
+    }
+
+    /** Called when a copy of {@code costBytes} does not fit, so that the neighbors stop leaving copies to this node. */
+    void onPullBlocked(long costBytes) {
+        pullCostBytes = costBytes;
+        onStoreChanged();
+    }
+
+    void onStoreChanged() {
+        if (radius != StorageRange.UNLIMITED_RADIUS
+                || context.getFillLevel() >= FillLevels.EVICTION_START
+                || hasCapacity != checkCapacity()) {
             adjustAlarm.runWithin(ADJUST_DELAY);
         }
     }
 
-    /** Whether the store is too full for its range. A small store may have no room for a chunk below the level. */
-    boolean isFull() {
-        return context.getFillLevel() >= FULL_LEVEL
-                || context.getStore().getCapacityBytes() - context.getStore().getUsedBytes() < getMeanCostBytes();
+    void adjustRadius() {
+        // A store of few chunks may have no capacity below the usual limit.
+        adjustRadius(checkCapacity() ? FillLevels.NARROWING : FillLevels.NARROWED);
     }
 
-    void adjustRadius() {
-        if (adjusting || (!isFull() && radius == NeighborView.UNLIMITED_RADIUS)) {
+    private void adjustRadius(double narrowingShare) {
+        if (adjusting) {
+            adjustAlarm.runWithin(ADJUST_DELAY);
+        } else if (radius == StorageRange.UNLIMITED_RADIUS && context.getFillLevel() <= narrowingShare) {
+            advertiseState();
+        } else {
+            adjusting = true;
+            List<Arc> fallbackArcs = context.getView().findFallbackArcs().listArcs();
+            long faultCount = context.getStore().getFaultCount();
+            counter.countKeys(
+                    radius,
+                    innerCount -> counter.countKeys(
+                            fallbackArcs,
+                            fallbackCount -> selectRadius(
+                                    innerCount,
+                                    fallbackCount,
+                                    narrowingShare,
+                                    selected -> findStoredRadius(
+                                            selected, stored -> finishAdjustment(selected, stored, faultCount)))));
+        }
+    }
+
+    private void selectRadius(long innerCount, long fallbackCount, double narrowingShare, LongConsumer callback) {
+        double share = context.getFillLevel()
+                * (innerCount + fallbackCount)
+                / Math.max(1, context.getStore().getChunkCount());
+        if (share > narrowingShare) {
+            boolean keepsAll = share <= FillLevels.NARROWED;
+            long maxKeyCount = keepsAll ? innerCount - 1 : (long) (innerCount * FillLevels.NARROWED / share);
+            counter.findRadius(maxKeyCount, radius, (inner, outer) -> callback.accept(keepsAll ? outer : inner));
+        } else if (share < FillLevels.UNLIMITED_RADIUS && context.getFillLevel() < FillLevels.EVICTION_START) {
+            callback.accept(StorageRange.UNLIMITED_RADIUS);
+        } else if (share < FillLevels.WIDENING && context.getNanoTime() >= nextWideningNanos) {
+            long maxRadius = ExtentRule.getGapDistance(
+                    ExtentRule.MAX_EXTENT_GAPS, context.views().getNetworkSize());
+            long widened = (long) (radius * WIDENING_FACTOR);
+            callback.accept(widened >= maxRadius ? StorageRange.UNLIMITED_RADIUS : widened);
+        } else {
+            callback.accept(radius);
+        }
+    }
+
+    /** Copies outside the radius stay in the extent until they are evicted, since they may be the only ones. */
+    private void findStoredRadius(long selectedRadius, LongConsumer callback) {
+        long maxRadius = Math.max(Math.max(storedRadius, selectedRadius), StorageRange.getFallbackRadius(radius));
+        if (selectedRadius == StorageRange.UNLIMITED_RADIUS) {
+            callback.accept(0);
             return;
         }
-        adjusting = true;
-        Extent near = context.getView().getNearExtent();
-        long nearRadius = Math.max(near.counterclockwise(), near.clockwise());
-        long measuredRadius = Math.min(radius, nearRadius);
-        Arc arc = new Arc(context.getView().getSelf().getLocation() - measuredRadius, 2 * measuredRadius);
-        context.getStore().summarize(arc, PART_COUNT, parts -> {
-            adjusting = false;
-            double targetCount = TARGET_SHARE * context.getStore().getCapacityBytes() / getMeanCostBytes();
-            double share =
-                    targetCount < 1 ? 1 : TARGET_SHARE * KeySummary.sum(parts).count() / targetCount;
-            if (share > NARROWING_SHARE && isFull()) {
-                radius = (long) (measuredRadius * findCentralFraction(parts, targetCount));
-            } else if (share < WIDENING_SHARE && !isFull()) {
-                double widened =
-                        Math.max(MIN_WIDENED_RADIUS, radius * Math.min(MAX_WIDENING_FACTOR, TARGET_SHARE / share));
-                radius = widened >= nearRadius || share == 0 ? NeighborView.UNLIMITED_RADIUS : (long) widened;
-            }
-            advertiseRadius();
-        });
+        counter.countKeys(
+                maxRadius,
+                count -> counter.countKeys(selectedRadius, innerCount -> {
+                    if (innerCount >= count) {
+                        callback.accept(0);
+                    } else if (selectedRadius < radius || context.getNanoTime() >= nextWideningNanos) {
+                        counter.findRadius(count - 1, maxRadius, (_, outer) -> callback.accept(outer));
+                    } else {
+                        callback.accept(storedRadius);
+                    }
+                }));
     }
 
-    /** The fraction of the arc, around its center, that holds {@code targetCount} keys. */
-    private static double findCentralFraction(List<KeySummary> parts, double targetCount) {
-        int halfCount = parts.size() / 2;
-        double remainingCount = targetCount;
-        for (int step = 0; step < halfCount; step++) {
-            int count = parts.get(halfCount + step).count()
-                    + parts.get(halfCount - 1 - step).count();
-            if (count >= remainingCount) {
-                return (step + remainingCount / Math.max(1, count)) / halfCount;
+    /** A failed query reports an empty store, so the result is discarded after a fault. */
+    private void finishAdjustment(long selectedRadius, long measuredStoredRadius, long faultCount) {
+        adjusting = false;
+        if (context.getStore().getFaultCount() == faultCount) {
+            if (selectedRadius != radius || context.getNanoTime() >= nextWideningNanos) {
+                nextWideningNanos = context.getNanoTime() + WIDENING_INTERVAL.toNanos();
             }
-            remainingCount -= count;
+            radius = selectedRadius;
+            storedRadius = measuredStoredRadius;
         }
-        return 1;
-    }
-
-    private double getMeanCostBytes() {
-        ChunkStore store = context.getStore();
-        return store.getChunkCount() == 0 ? Chunk.SIZE_BYTES : (double) store.getUsedBytes() / store.getChunkCount();
+        if (radius != StorageRange.UNLIMITED_RADIUS && context.getFillLevel() < FillLevels.WIDENING) {
+            adjustAlarm.runWithin(WIDENING_INTERVAL);
+        }
+        advertiseState();
     }
 
     /** Otherwise the neighbors would wait indefinitely for this node to pull its share. */
     private void suspendRange() {
         suspended = true;
-        advertiseRadius();
+        advertiseState();
         context.host().scheduler().schedule(suspensionBackoff.nextDelay(), () -> {
             suspended = false;
-            advertiseRadius();
+            advertiseState();
         });
     }
 
-    private void advertiseRadius() {
-        NeighborView view = context.getView();
-        long advertised = suspended ? 0 : radius;
-        if (context.views().setRadius(view.getSelf(), advertised)) {
-            StorageNotice notice = new StorageNotice.Range(advertised);
-            view.getNeighbors().forEach(neighbor -> neighbor.send(notice, TrafficClass.CONTROL));
-        }
+    private boolean checkCapacity() {
+        return canPull(context.getStore(), pullCostBytes)
+                && (hasCapacity || context.getFillLevel() <= FillLevels.PULL_RESUME);
+    }
+
+    private void advertiseState() {
+        hasCapacity = checkCapacity();
+        context.views()
+                .setStoreState(
+                        suspended
+                                ? new ViewTracker.StoreState(0, Math.max(radius, storedRadius), false)
+                                : new ViewTracker.StoreState(radius, storedRadius, hasCapacity));
         adjustListener.run();
     }
 }

@@ -13,17 +13,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.StorageAnswer.Comparison;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.placement.NeighborView;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 
 /**
- * One pass over this node's range that finds every key that a neighbor has and this node lacks. It descends only into
+ * One pass over this node's replica arcs that finds every key that a neighbor has and this node lacks. It descends only into
  * arcs whose summaries differ, one arc at a time, so its memory does not grow with the store.
  */
 final class Reconciliation {
@@ -41,32 +40,40 @@ final class Reconciliation {
 
     private final RepairContext context;
     private final NeighborView view;
-    private final Listener listener;
+    private final Consumer<Reconciliation> callback;
     private final ListedKeys previousKeys;
     private final RepairPlan plan;
     private final Deque<ArcSplitter.Step> steps = new ArrayDeque<>();
-    private final long[] chargedNanos = new long[Long.SIZE];
-    private final int[] soleKeyCounts = new int[Long.SIZE];
-    private long failedNodes;
-    private long exhaustedNodes;
+    private final long[] chargedNanos;
+    private final int[] soleKeyCounts;
+    private NodeSet failedNodes = NodeSet.EMPTY;
+    private NodeSet exhaustedNodes = NodeSet.EMPTY;
 
-    /** Receives the events of a reconciliation. */
-    interface Listener {
-        void onRadiusReported(Neighbor neighbor, long radius);
-
-        void onReconciled(Reconciliation reconciliation);
-    }
-
-    Reconciliation(RepairContext context, long excludedNodes, ListedKeys previousKeys, Listener listener) {
+    Reconciliation(
+            RepairContext context, NodeSet excludedNodes, ListedKeys previousKeys, Consumer<Reconciliation> callback) {
         this.previousKeys = previousKeys;
         this.context = context;
         this.view = context.getView();
-        this.listener = listener;
-        Arc arc = view.toArc(view.getRepairExtent());
-        this.plan = new RepairPlan(view, arc, context.policy(), excludedNodes);
-        List<Long> groups = new ArrayList<>();
-        NodeSets.forEach(view.getOtherNodes() & ~excludedNodes, index -> groups.add(NodeSets.of(index)));
-        steps.add(new ArcSplitter.Step(arc, groups, 0, false));
+        this.callback = callback;
+        this.chargedNanos = new long[view.getNeighbors().size() + 1];
+        this.soleKeyCounts = new int[chargedNanos.length];
+        List<Arc> arcs = view.getReplicaArcs().listArcs();
+        this.plan = new RepairPlan(view, arcs.isEmpty() ? 0 : arcs.getFirst().start(), context.policy(), excludedNodes);
+        for (Arc arc : arcs) {
+            List<NodeSet> groups = selectPossibleHolders(view, arc).without(excludedNodes).stream()
+                    .mapToObj(NodeSet::of)
+                    .toList();
+            steps.add(new ArcSplitter.Step(arc, groups, NodeSet.EMPTY, false));
+        }
+    }
+
+    /** Ring neighbors may have copies outside their extents, which {@link ReplicaHandoff} leaves to reconciliation. */
+    private static NodeSet selectPossibleHolders(NeighborView view, Arc arc) {
+        NodeSet overlapping =
+                view.getOtherNodes().filter(index -> view.getNode(index).arc().overlaps(arc));
+        return arc.contains(view.getSelf().getLocation())
+                ? overlapping.with(view.selectNodes(view.getRingNeighbors()::contains))
+                : overlapping;
     }
 
     RepairPlan getPlan() {
@@ -75,24 +82,24 @@ final class Reconciliation {
 
     /** Whether every neighbor was compared over the whole range. */
     boolean isComplete() {
-        return (failedNodes | exhaustedNodes) == 0;
+        return failedNodes.isEmpty() && exhaustedNodes.isEmpty();
     }
 
     /** Whether the plan lists all keys. One neighbor may have failed, or one liar could keep the node from syncing. */
     boolean isConclusive() {
-        return exhaustedNodes == 0
-                && Long.bitCount(failedNodes) <= (view.getNeighbors().size() > 2 ? 1 : 0);
+        return exhaustedNodes.isEmpty()
+                && failedNodes.size() <= (view.getNeighbors().size() > 2 ? 1 : 0);
     }
 
     void runNextStep() {
         while (steps.pollFirst() instanceof ArcSplitter.Step queued) {
-            ArcSplitter.Step step = queued.without(failedNodes | exhaustedNodes);
+            ArcSplitter.Step step = queued.without(failedNodes.with(exhaustedNodes));
             if (!step.isEmpty()) {
                 loadOwnKeys(step);
                 return;
             }
         }
-        listener.onReconciled(this);
+        callback.accept(this);
     }
 
     private void loadOwnKeys(ArcSplitter.Step step) {
@@ -120,51 +127,48 @@ final class Reconciliation {
 
     private void checkAnswers(ArcSplitter.Step step, ComparisonRound round) {
         boolean splittable = !step.listable() && Long.compareUnsigned(step.arc().span(), MIN_SPLIT_SPAN) >= 0;
-        NodeSets.forEach(getActiveNodes(step), index -> {
+        getActiveNodes(step).forEach(index -> {
             Comparison answer = round.getAnswer(index);
             if (answer == null || (!splittable && !answer.parts().isEmpty())) {
-                failedNodes |= NodeSets.of(index);
-            } else if (answer.radius() != view.getRadius(index)) {
-                listener.onRadiusReported(view.getNeighbor(index), answer.radius());
+                failedNodes = failedNodes.with(index);
             }
         });
         chargeNode(round.getSlowestIndex(), Math.max(0, round.getSlowestDelayNanos() - UNCHARGED_DELAY_NANOS));
-        long splittingNodes = selectSplittingNodes(step, round);
-        long responsibleNodes = splittingNodes != 0 ? splittingNodes : getActiveNodes(step);
-        if (Long.bitCount(responsibleNodes) == 1) {
-            chargeNode(Long.numberOfTrailingZeros(responsibleNodes), SOLE_STEP_CHARGE_NANOS);
+        NodeSet splittingNodes = selectSplittingNodes(step, round);
+        NodeSet responsibleNodes = splittingNodes.isEmpty() ? getActiveNodes(step) : splittingNodes;
+        if (responsibleNodes.size() == 1) {
+            chargeNode(responsibleNodes.getFirst(), SOLE_STEP_CHARGE_NANOS);
         }
     }
 
     private void onComparedWithKeys(ArcSplitter.Step step, ComparisonRound round, List<ChunkKey> ownKeys) {
-        if (selectSplittingNodes(step, round) != 0) {
+        if (!selectSplittingNodes(step, round).isEmpty()) {
             splitArc(step, round, ArcSplitter.summarizeParts(step.arc(), ownKeys));
             return;
         }
         Set<ChunkKey> owned = new HashSet<>(ownKeys);
-        Map<ChunkKey, long[]> holdersByKey = new LinkedHashMap<>();
-        BiConsumer<List<ChunkKey>, Long> addHolders = (keys, holders) -> {
-            long nodes = holders;
+        Map<ChunkKey, NodeSet> holdersByKey = new LinkedHashMap<>();
+        BiConsumer<List<ChunkKey>, NodeSet> addHolders = (keys, holders) -> {
             for (ChunkKey key : keys) {
                 if (!owned.contains(key)) {
-                    holdersByKey.computeIfAbsent(key, _ -> new long[1])[0] |= nodes;
+                    holdersByKey.merge(key, holders, NodeSet::with);
                 }
             }
         };
-        forEachAnswer(step, round, (index, answer) -> addHolders.accept(answer.keys(), NodeSets.of(index)));
-        if (step.knownNodes() != 0) {
+        forEachAnswer(step, round, (index, answer) -> addHolders.accept(answer.keys(), NodeSet.of(index)));
+        if (!step.knownNodes().isEmpty()) {
             addHolders.accept(previousKeys.listCorroboratedKeys(step.arc()), step.knownNodes());
         }
-        List<Map.Entry<ChunkKey, long[]>> missing = new ArrayList<>(holdersByKey.entrySet());
+        List<Map.Entry<ChunkKey, NodeSet>> missing = new ArrayList<>(holdersByKey.entrySet());
         missing.sort(Comparator.comparingLong(
                 entry -> entry.getKey().getLocation() - step.arc().start() + Long.MIN_VALUE));
-        missing.forEach(entry -> addMissingKey(entry.getKey(), entry.getValue()[0]));
+        missing.forEach(entry -> addMissingKey(entry.getKey(), entry.getValue()));
         runNextStep();
     }
 
-    private void addMissingKey(ChunkKey key, long holders) {
-        if (Long.bitCount(holders) == 1 && ++soleKeyCounts[Long.numberOfTrailingZeros(holders)] > MAX_SOLE_KEY_COUNT) {
-            exhaustedNodes |= holders;
+    private void addMissingKey(ChunkKey key, NodeSet holders) {
+        if (holders.size() == 1 && ++soleKeyCounts[holders.getFirst()] > MAX_SOLE_KEY_COUNT) {
+            exhaustedNodes = exhaustedNodes.with(holders);
         } else {
             plan.addMissingKey(key, holders);
         }
@@ -181,22 +185,21 @@ final class Reconciliation {
     private void chargeNode(int index, long nanos) {
         chargedNanos[index] += nanos;
         if (chargedNanos[index] > MAX_CHARGED_NANOS) {
-            exhaustedNodes |= NodeSets.of(index);
+            exhaustedNodes = exhaustedNodes.with(index);
         }
     }
 
-    private long getActiveNodes(ArcSplitter.Step step) {
-        return step.getAskedNodes() & ~failedNodes & ~exhaustedNodes;
+    private NodeSet getActiveNodes(ArcSplitter.Step step) {
+        return step.getAskedNodes().without(failedNodes).without(exhaustedNodes);
     }
 
-    private long selectSplittingNodes(ArcSplitter.Step step, ComparisonRound round) {
-        long[] nodes = {0};
-        forEachAnswer(step, round, (index, answer) -> nodes[0] |= answer.parts().isEmpty() ? 0 : NodeSets.of(index));
-        return nodes[0];
+    private NodeSet selectSplittingNodes(ArcSplitter.Step step, ComparisonRound round) {
+        return getActiveNodes(step)
+                .filter(index ->
+                        !Objects.requireNonNull(round.getAnswer(index)).parts().isEmpty());
     }
 
     private void forEachAnswer(ArcSplitter.Step step, ComparisonRound round, BiConsumer<Integer, Comparison> action) {
-        NodeSets.forEach(
-                getActiveNodes(step), index -> action.accept(index, Objects.requireNonNull(round.getAnswer(index))));
+        getActiveNodes(step).forEach(index -> action.accept(index, Objects.requireNonNull(round.getAnswer(index))));
     }
 }

@@ -4,11 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.zinder.zircon.core.host.RepairPolicy;
-import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.placement.NeighborView;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 import org.zinder.zircon.core.placement.Placement;
 
 /** The outcome of one reconciliation: the keys that this node lacks, and those of them that it should pull. */
@@ -18,33 +17,31 @@ final class RepairPlan {
 
     private final NeighborView view;
     private final boolean lazy;
-    private final long excludedNodes;
+    private final NodeSet excludedNodes;
     private final ListedKeys listedKeys;
     private final PriorityQueue<PullTask> tasks = new PriorityQueue<>(1, PullTask.PRIORITY_ORDER.reversed());
     private long omittedTaskCount;
 
-    /** {@code excludedNodes} are not expected to pull anything. */
-    RepairPlan(NeighborView view, Arc arc, RepairPolicy policy, long excludedNodes) {
+    /** Keys are added clockwise from {@code origin}. {@code excludedNodes} are not expected to pull anything. */
+    RepairPlan(NeighborView view, long origin, RepairPolicy policy, NodeSet excludedNodes) {
         this.view = view;
         this.lazy = policy == RepairPolicy.LAZY;
         this.excludedNodes = excludedNodes;
-        this.listedKeys = new ListedKeys(view, arc.start());
+        this.listedKeys = new ListedKeys(view, origin);
     }
 
     /** Every node applies the same rule to the same holders, so no message is needed to select who pulls. */
-    void addMissingKey(ChunkKey key, long holders) {
+    void addMissingKey(ChunkKey key, NodeSet holders) {
         long location = key.getLocation();
         listedKeys.addKey(key, holders);
         Placement placement = view.getPlacement(location);
-        long recipients = lazy
-                ? placement.selectRepairRecipients(holders, excludedNodes)
-                : placement.selectRecipients(0, excludedNodes);
-        if (NodeSets.contains(recipients, NeighborView.SELF_INDEX)) {
+        NodeSet recipients = lazy ? placement.selectRepairRecipients(holders, excludedNodes) : placement.getRepairSet();
+        if (recipients.contains(NeighborView.SELF_INDEX)) {
             tasks.add(new PullTask(
                     key,
                     holders,
-                    placement.getPullPriority(holders, recipients),
-                    placement.isCritical(holders),
+                    placement.getPullPriority(NeighborView.SELF_INDEX, holders, recipients),
+                    holders.size() <= view.getReplicaCount() / 3,
                     Locations.getDistance(view.getSelf().getLocation(), location)));
             if (tasks.size() > MAX_TASK_COUNT) {
                 tasks.remove();

@@ -96,7 +96,7 @@ final class Scrubber {
 
     /** A random start in the node's range covers the store even if the node never runs for a whole cycle or pass. */
     private long drawLocation() {
-        Arc arc = context.getView().toArc(context.getView().getRepairExtent());
+        Arc arc = context.getView().toArc(context.getView().getOwnRange().extent());
         return arc.start()
                 + Math.unsignedMultiplyHigh(arc.span(), context.host().random().nextLong());
     }

@@ -4,7 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
-import org.zinder.zircon.core.placement.Extent;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ArcSet;
+import org.zinder.zircon.core.placement.ExtentRule;
 import org.zinder.zircon.core.placement.NeighborView;
 
 /**
@@ -13,15 +15,22 @@ import org.zinder.zircon.core.placement.NeighborView;
  * It has then received any later insert.
  */
 final class SyncState {
-    /** With more new neighbors than this share, the earlier ones were not the key's neighborhood. */
+    /** With more new ring neighbors than this share, the earlier ones were not the key's neighborhood. */
     private static final double MAX_NEW_NEIGHBOR_SHARE = 1.0 / 3;
+
+    /** Refused keys share their abstentions, which limits the number of arcs in the evidence. */
+    private static final double ABSTENTION_GAPS = 1.0 / 16;
 
     private final RepairContext context;
     private ListedKeys listedKeys;
     private @Nullable Evidence confirmed;
     private @Nullable Evidence pending;
 
-    private record Evidence(List<Neighbor> neighbors, Extent extent, long faultCount) {}
+    private record Evidence(List<? extends Neighbor> ringNeighbors, ArcSet arcs, long faultCount) {
+        Evidence intersect(ArcSet other) {
+            return new Evidence(ringNeighbors, arcs.intersect(other), faultCount);
+        }
+    }
 
     SyncState(RepairContext context) {
         this.context = context;
@@ -36,7 +45,7 @@ final class SyncState {
     boolean isFullySynced() {
         return confirmed != null
                 && isValid(confirmed)
-                && confirmed.extent().contains(context.getView().getReplicaExtent());
+                && confirmed.arcs().containsAll(context.getView().getReplicaArcs());
     }
 
     ListedKeys getListedKeys() {
@@ -50,7 +59,7 @@ final class SyncState {
         }
         boolean denied = confirmed != null
                 && isValid(confirmed)
-                && context.getView().toArc(confirmed.extent()).contains(location)
+                && confirmed.arcs().contains(location)
                 && !listedKeys.isTruncatedAt(location);
         return denied ? KeyState.DENIED : KeyState.UNKNOWN;
     }
@@ -60,12 +69,20 @@ final class SyncState {
         pending = restrict(pending);
     }
 
-    void onReconciliationStarted(boolean settled) {
+    /** The insert may succeed without this node, which therefore abstains around the key until it reconciles. */
+    void onInsertRefused(long location) {
+        long margin = ExtentRule.getGapDistance(ABSTENTION_GAPS, context.views().getNetworkSize());
+        ArcSet remaining = ArcSet.of(Arc.around(location, margin, margin)).getComplement();
+        confirmed = confirmed == null ? null : confirmed.intersect(remaining);
+        pending = pending == null ? null : pending.intersect(remaining);
+    }
+
+    void onReconciliationStarted() {
         NeighborView view = context.getView();
-        pending = settled && context.views().isAuthoritative()
+        pending = context.views().isSettled() && context.views().isAuthoritative()
                 ? new Evidence(
-                        view.getNeighbors(),
-                        view.getReplicaExtent(),
+                        view.getRingNeighbors(),
+                        view.getReplicaArcs(),
                         context.getStore().getFaultCount())
                 : null;
     }
@@ -91,12 +108,12 @@ final class SyncState {
         NeighborView view = context.getView();
         if (evidence == null
                 || !isValid(evidence)
-                || Long.bitCount(view.selectNodes(
-                                neighbor -> !evidence.neighbors().contains(neighbor)))
-                        > MAX_NEW_NEIGHBOR_SHARE * view.getNeighbors().size()) {
+                || view.getRingNeighbors().stream()
+                                .filter(neighbor -> !evidence.ringNeighbors().contains(neighbor))
+                                .count()
+                        > MAX_NEW_NEIGHBOR_SHARE * view.getRingNeighbors().size()) {
             return null;
         }
-        return new Evidence(
-                evidence.neighbors(), evidence.extent().intersect(view.getReplicaExtent()), evidence.faultCount());
+        return evidence.intersect(view.getReplicaArcs());
     }
 }

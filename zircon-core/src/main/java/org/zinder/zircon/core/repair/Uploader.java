@@ -16,7 +16,6 @@ import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
-import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.support.Counters;
 
 /**
@@ -132,7 +131,7 @@ public final class Uploader {
             }
             store.summarize(compare.arc(), Comparison.PART_COUNT, parts -> {
                 boolean equal = KeySummary.sum(parts).equals(compare.summary());
-                completion.respond(createComparison(List.of(), equal ? List.of() : parts), TrafficClass.CONTROL);
+                completion.respond(new Comparison(List.of(), equal ? List.of() : parts), TrafficClass.CONTROL);
             });
         });
     }
@@ -141,7 +140,7 @@ public final class Uploader {
         long sizeBytes = (long) keys.size() * ChunkKey.SIZE_BYTES;
         context.counters().add(Counters.Event.KEY_LIST_BYTES, sizeBytes);
         if (keys.size() <= MAX_CONTROL_KEY_COUNT) {
-            responder.respond(createComparison(keys, List.of()), TrafficClass.CONTROL);
+            responder.respond(new Comparison(keys, List.of()), TrafficClass.CONTROL);
             return;
         }
         // A list goes before the queued chunks, and later chunks repay its time. It has the class of a fetch, because
@@ -149,11 +148,7 @@ public final class Uploader {
         long uploadNanos = getUploadNanos(sizeBytes, UPLINK_SHARE);
         listsSentAtNanos = Math.max(listsSentAtNanos, context.getNanoTime()) + uploadNanos;
         chunksSentAtNanos = Math.max(chunksSentAtNanos, context.getNanoTime()) + uploadNanos;
-        runAt(listsSentAtNanos, () -> responder.respond(createComparison(keys, List.of()), TrafficClass.FETCH));
-    }
-
-    private Comparison createComparison(List<ChunkKey> keys, List<KeySummary> parts) {
-        return new Comparison(context.getView().getRadius(NeighborView.SELF_INDEX), keys, parts);
+        runAt(listsSentAtNanos, () -> responder.respond(new Comparison(keys, List.of()), TrafficClass.FETCH));
     }
 
     private static boolean tryAdmit(List<Neighbor> senders, Neighbor sender) {

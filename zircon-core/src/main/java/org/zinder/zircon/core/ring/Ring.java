@@ -1,6 +1,5 @@
 package org.zinder.zircon.core.ring;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -8,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.Dialer;
-import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
@@ -149,8 +147,8 @@ public final class Ring implements RingView {
     }
 
     @Override
-    public List<Neighbor> getNeighbors() {
-        return Collections.unmodifiableList(ringLinks.getNeighbors());
+    public List<Peer> getNeighbors() {
+        return ringLinks.getNeighbors();
     }
 
     @Override

@@ -1,7 +1,7 @@
 package org.zinder.zircon.core.ring;
 
 import java.util.List;
-import org.zinder.zircon.core.link.Neighbor;
+import org.zinder.zircon.core.link.Peer;
 
 /** What the storage protocols know of the ring. */
 public interface RingView {
@@ -12,7 +12,7 @@ public interface RingView {
     boolean isOnRing();
 
     /** The linked ring neighbors, in clockwise order from this node. The list is an immutable snapshot. */
-    List<Neighbor> getNeighbors();
+    List<Peer> getNeighbors();
 
     /** Whether the node has joined and knows of no closer ring neighbor than those it is linked to. */
     boolean isSettled();

@@ -44,17 +44,24 @@ final class QueryHandler {
     /** Calls back, possibly inside this call, with {@link StorageAnswer.Stored} only after the fsync. */
     void storeChunk(StampedChunk stampedChunk, boolean stampVerified, Consumer<Answer> callback) {
         ChunkKey key = stampedChunk.getKey();
-        if (openWriteCount >= MAX_OPEN_WRITES
-                || getStoredKeyState(key) != KeyState.COMMITTED
-                || !(stampVerified || verifyStamp(stampedChunk))) {
+        if (!(stampVerified || verifyStamp(stampedChunk))) {
             callback.accept(FetchResult.RETRY_LATER);
+            return;
+        }
+        if (openWriteCount >= MAX_OPEN_WRITES || getStoredKeyState(key) != KeyState.COMMITTED) {
+            callback.accept(refuseInsert(key));
             return;
         }
         openWriteCount++;
         repair.writeChunk(stampedChunk, written -> {
             openWriteCount--;
-            callback.accept(written ? new StorageAnswer.Stored() : FetchResult.RETRY_LATER);
+            callback.accept(written ? new StorageAnswer.Stored() : refuseInsert(key));
         });
+    }
+
+    private Answer refuseInsert(ChunkKey key) {
+        repair.onInsertRefused(key);
+        return host.chunkStore().hasSpaceFor(key) ? FetchResult.RETRY_LATER : new Answer.NetworkFull();
     }
 
     boolean verifyStamp(StampedChunk stampedChunk) {
@@ -141,7 +148,8 @@ final class QueryHandler {
         if (!view.isNear(key.getLocation())) {
             return KeyState.DISTANT;
         }
-        return view.isCovering(NeighborView.SELF_INDEX, key.getLocation()) && !repair.isEvicting(key)
+        return view.getPlacement(key.getLocation()).getCandidates().contains(NeighborView.SELF_INDEX)
+                        && !repair.isEvicting(key)
                 ? KeyState.COMMITTED
                 : KeyState.SURPLUS;
     }

@@ -1,32 +1,36 @@
 package org.zinder.zircon.core.storage;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.fetch.FetchCoordinator;
+import org.zinder.zircon.core.fetch.SeriesCoordinator;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.insert.InsertAdmission;
+import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Neighbor;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.link.Responder;
-import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
-import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.model.StorageRange;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 import org.zinder.zircon.core.placement.ReplicaPoll;
 import org.zinder.zircon.core.placement.ViewTracker;
 import org.zinder.zircon.core.repair.OperationRouter;
@@ -38,13 +42,6 @@ import org.zinder.zircon.core.support.Counters;
 
 /** The entry point of the storage protocols. */
 public final class Storage {
-    /** Each open insert queues k - 1 copies on the uplink, so further ones wait their turn, holding one chunk each. */
-    private static final int MAX_OPEN_INSERTS = 6;
-
-    /** More are refused at once. */
-    private static final int MAX_WAITING_INSERTS = 48;
-    /** Behind more copies than the uplink sends in this time, a retry through another color is faster than waiting. */
-    private static final int MAX_INSERT_BACKLOG_SECONDS = 3;
 
     private final Host host;
     private final Counters counters;
@@ -53,17 +50,24 @@ public final class Storage {
     private final Uploader uploader;
     private final QueryHandler handler;
     private final NeighborClient client = this::request;
-    private final Deque<Runnable> waitingInserts = new ArrayDeque<>(0);
-    private int openInsertCount;
+    private final InsertAdmission inserts;
 
-    public Storage(Host host, NodeSettings settings, RingView ring, OperationRouter router, Counters counters) {
+    public Storage(
+            Host host,
+            NodeSettings settings,
+            RingView ring,
+            PeerTable peers,
+            Dialer dialer,
+            OperationRouter router,
+            Counters counters) {
         this.host = host;
         this.counters = counters;
-        this.views = new ViewTracker(host.scheduler(), settings, ring);
+        this.views = new ViewTracker(host, settings, ring, peers, dialer, this::onViewChanged);
         RepairContext context = new RepairContext(host, settings.repairPolicy(), views, client, router, counters);
-        this.repair = new Repair(context, ring);
+        this.repair = new Repair(context);
         this.uploader = new Uploader(context);
         this.handler = new QueryHandler(host, views, repair, counters);
+        this.inserts = new InsertAdmission(host, views, client, counters);
     }
 
     public void start() {
@@ -72,7 +76,11 @@ public final class Storage {
 
     /** Called after any change of the ring neighbors, the ring position, the settled flag or the size test. */
     public void onRingChanged() {
-        repair.onRingChanged();
+        views.onRingChanged();
+    }
+
+    public void onPeerChanged(Peer peer) {
+        views.onPeerChanged(peer);
     }
 
     /** Called at every greedy hop of a fetch. Calls back with null, possibly inside this call, if it has no copy. */
@@ -86,23 +94,9 @@ public final class Storage {
         }
     }
 
-    /**
-     * A coordinator uploads k - 1 copies, so this node takes that role from closer nodes of its color that are all much
-     * slower. It must see the whole replica set.
-     */
+    /** Whether an insert of {@code key} should end at this node although it knows closer ones. */
     public boolean shouldCoordinateInsert(ChunkKey key) {
-        NeighborView view = views.getView();
-        long location = key.getLocation();
-        long ownDistance = Locations.getDistance(view.getSelf().getLocation(), location);
-        int ownUplink = host.transport().getUplinkBytesPerSecond();
-        long closer = view.getOwnColorNodes()
-                & view.selectNodes(
-                        neighbor -> Locations.getDistance(neighbor.getMember().getLocation(), location) < ownDistance);
-        long slower = view.selectNodes(neighbor -> Uplinks.isMuchSlower(neighbor.getUplinkBytesPerSecond(), ownUplink));
-        return closer != 0
-                && (closer & ~slower) == 0
-                && isResponsibleFor(key)
-                && view.getPlacement(location).isReplicaSetVisible();
+        return inserts.shouldCoordinate(key);
     }
 
     /**
@@ -141,87 +135,55 @@ public final class Storage {
         }
     }
 
-    public void handleNotice(Neighbor sender, StorageNotice notice) {
+    public void handleNotice(Peer sender, StorageNotice notice) {
         switch (notice) {
-            case StorageNotice.Range(long radius) -> repair.onRadiusReported(sender, radius);
+            case StorageNotice.Range(StorageRange range) -> views.onRangeReported(sender, range);
         }
     }
 
     public StorageStatus getStatus() {
         ChunkStore store = host.chunkStore();
+        NeighborView view = views.getView();
+
         return new StorageStatus(
                 repair.isSynced(),
-                views.getView().getRadius(NeighborView.SELF_INDEX) != NeighborView.UNLIMITED_RADIUS,
+                !view.getOwnRange().isUnlimited(),
+                views.isSettled() && view.hasFullNeighborhood(),
                 store.getChunkCount(),
                 store.getUsedBytes(),
                 store.getCapacityBytes(),
                 repair.getBacklogCount());
     }
 
+    private void onViewChanged() {
+        repair.onViewChanged();
+    }
+
     private void insertChunk(StampedChunk stampedChunk, Consumer<Answer> callback) {
-        ChunkKey key = stampedChunk.getKey();
-        if (waitingInserts.size() >= MAX_WAITING_INSERTS
-                || estimateInsertBacklogSeconds() > MAX_INSERT_BACKLOG_SECONDS
-                || !isResponsibleFor(key)
-                || !handler.verifyStamp(stampedChunk)) {
+        if (inserts.canAdmit(stampedChunk.getKey()) && handler.verifyStamp(stampedChunk)) {
+            inserts.insertChunk(stampedChunk, callback);
+        } else {
             callback.accept(FetchResult.RETRY_LATER);
-            return;
         }
-        waitingInserts.addLast(() -> startInsert(stampedChunk, callback));
-        startWaitingInserts();
-    }
-
-    private double estimateInsertBacklogSeconds() {
-        double bytesPerInsert = (views.getView().getReplicaCount() - 1.0) * Chunk.SIZE_BYTES;
-        return (openInsertCount + waitingInserts.size())
-                * bytesPerInsert
-                / Math.max(1, host.transport().getUplinkBytesPerSecond());
-    }
-
-    private void startWaitingInserts() {
-        while (openInsertCount < MAX_OPEN_INSERTS && !waitingInserts.isEmpty()) {
-            waitingInserts.removeFirst().run();
-        }
-    }
-
-    private void startInsert(StampedChunk stampedChunk, Consumer<Answer> callback) {
-        counters.increment(Counters.Event.COORDINATED_INSERTS);
-        openInsertCount++;
-        new InsertCoordinator(host.scheduler(), client, views.getView(), stampedChunk, count -> {
-                    openInsertCount--;
-                    callback.accept(createCountAnswer(stampedChunk.getKey(), count));
-                    startWaitingInserts();
-                })
-                .start();
     }
 
     private void countReplicas(Operation.CountReplicas count, Consumer<Answer> callback) {
         ChunkKey key = count.key();
-        if (!isResponsibleFor(key)) {
+        if (!views.canCoordinate(key.getLocation())) {
             callback.accept(FetchResult.RETRY_LATER);
             return;
         }
         NeighborView view = views.getView();
-        long polled = view.getPlacement(key.getLocation()).getNeighborhood() & view.getNodes(count.polledColors());
-        ReplicaPoll.start(
-                client,
-                view,
-                polled,
-                key,
-                count.committedOnly() ? KeyState.COMMITTED::equals : KeyState::isReplica,
-                holders -> callback.accept(createCountAnswer(key, ReplicaPoll.countByColor(view, holders))));
-    }
-
-    /** The node may have been cut off while it waited for the confirmations. */
-    private Answer createCountAnswer(ChunkKey key, Answer.ReplicaCount count) {
-        return isResponsibleFor(key) ? count : FetchResult.RETRY_LATER;
-    }
-
-    private boolean isResponsibleFor(ChunkKey key) {
-        NeighborView view = views.getView();
-        return views.isAuthoritative()
-                && view.isNear(key.getLocation())
-                && NodeSets.contains(view.getPlacement(key.getLocation()).getNeighborhood(), NeighborView.SELF_INDEX);
+        NodeSet polled =
+                view.getPlacement(key.getLocation()).getNeighborhood().intersect(view.getNodes(count.polledColors()));
+        // The node may be cut off while it waits for the confirmations.
+        Consumer<NodeSet> reporter = holders -> callback.accept(
+                views.canCoordinate(key.getLocation()) ? view.countReplicas(holders) : FetchResult.RETRY_LATER);
+        new ReplicaPoll(
+                        count.committedOnly() ? KeyState.COMMITTED::equals : KeyState::isReplica,
+                        view::isSufficient,
+                        reporter)
+                .start(client, view, polled, key);
     }
 
     private void request(
@@ -242,6 +204,7 @@ public final class Storage {
             case StorageQuery.Verify(ChunkKey key) -> handler.verifyCopy(key, callback);
             case StorageQuery.Read(ChunkKey key) -> handler.readChunk(key, callback);
             case StorageQuery.ReadNewer readNewer -> handler.readNewerChunk(readNewer, callback);
+            case StorageQuery.ListNodes(Arc arc) -> callback.accept(views.listNodes(arc));
             case StorageQuery.Pull _, StorageQuery.Compare _ ->
                 throw new IllegalArgumentException("repair queries are sent to neighbors only");
         }

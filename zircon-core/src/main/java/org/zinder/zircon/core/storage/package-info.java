@@ -1,4 +1,4 @@
-/** What happens in a key's neighborhood: replica sets, inserts and the evidence for a not-found answer. */
+/** Connects placement, fetches, inserts and repair, and answers the queries of neighbors from the local store. */
 @NullMarked
 package org.zinder.zircon.core.storage;
 

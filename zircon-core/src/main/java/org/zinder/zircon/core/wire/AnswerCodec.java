@@ -24,9 +24,6 @@ final class AnswerCodec {
     private static final int SIGNED_CONTACTS = 13;
     private static final int NETWORK_FULL = 10;
 
-    /** A node lists its 32 ring neighbors and itself. */
-    private static final int MAX_CONTACT_COUNT = 40;
-
     private AnswerCodec() {}
 
     static WireWriter writeAnswer(WireWriter writer, Answer answer) {
@@ -62,7 +59,7 @@ final class AnswerCodec {
             case NOT_FOUND -> FetchResult.NOT_FOUND;
             case RETRY_LATER -> FetchResult.RETRY_LATER;
             case REPLICA_COUNT -> Answer.ReplicaCount.of(_ -> reader.readByte());
-            case CONTACTS -> new Answer.Contacts(reader.readList(MAX_CONTACT_COUNT, WireReader::readContact));
+            case CONTACTS -> new Answer.Contacts(reader.readList(Answer.Contacts.MAX_COUNT, WireReader::readContact));
             case SIGNED_CONTACTS ->
                 new Answer.SignedContacts(
                         reader.readList(ContactCodec.MAX_SIGNED_CONTACT_COUNT, ContactCodec::readSignedContact));

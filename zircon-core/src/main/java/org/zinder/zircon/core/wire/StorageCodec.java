@@ -8,8 +8,10 @@ import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.model.StorageRange;
 
 /** The format of the messages between ring neighbors about stored chunks. */
 final class StorageCodec {
@@ -20,6 +22,7 @@ final class StorageCodec {
     private static final int COMPARE = 5;
     private static final int VERIFY = 6;
     private static final int READ_NEWER = 20;
+    private static final int LIST_NODES = 7;
 
     private static final int STORED = 1;
     private static final int COPY = 2;
@@ -43,7 +46,8 @@ final class StorageCodec {
             case StorageQuery.Pull(ChunkKey key, int priority, boolean critical) ->
                 writer.writeByte(PULL).writeKey(key).writeByte(priority).writeBoolean(critical);
             case StorageQuery.Compare(Arc arc, KeySummary summary) ->
-                writeSummary(writer.writeByte(COMPARE).writeLong(arc.start()).writeLong(arc.span()), summary);
+                writeSummary(writeArc(writer.writeByte(COMPARE), arc), summary);
+            case StorageQuery.ListNodes(Arc arc) -> writeArc(writer.writeByte(LIST_NODES), arc);
         };
     }
 
@@ -56,8 +60,8 @@ final class StorageCodec {
             case READ -> new StorageQuery.Read(reader.readKey());
             case READ_NEWER -> new StorageQuery.ReadNewer(reader.readKey(), reader.readLong());
             case PULL -> new StorageQuery.Pull(reader.readKey(), reader.readByte(), reader.readBoolean());
-            case COMPARE ->
-                new StorageQuery.Compare(new Arc(reader.readLong(), reader.readLong()), readSummary(reader));
+            case COMPARE -> new StorageQuery.Compare(readArc(reader), readSummary(reader));
+            case LIST_NODES -> new StorageQuery.ListNodes(readArc(reader));
             default -> throw WireReader.createTagError("storage query", tag);
         };
     }
@@ -69,9 +73,8 @@ final class StorageCodec {
                 writer.writeByte(COPY).writeStampedChunk(chunk);
             case StorageAnswer.Busy() -> writer.writeByte(BUSY);
             case KeyState state -> writer.writeByte(KEY_STATE).writeEnum(state);
-            case Comparison(long radius, List<ChunkKey> keys, List<KeySummary> parts) ->
+            case Comparison(List<ChunkKey> keys, List<KeySummary> parts) ->
                 writer.writeByte(COMPARISON)
-                        .writeLong(radius)
                         .writeList(keys, WireWriter::writeKey)
                         .writeList(parts, StorageCodec::writeSummary);
         };
@@ -86,7 +89,6 @@ final class StorageCodec {
             case KEY_STATE -> reader.readEnum(KeyState.values());
             case COMPARISON ->
                 new Comparison(
-                        readRadius(reader),
                         reader.readList(Comparison.MAX_KEY_COUNT, WireReader::readKey),
                         reader.readList(Comparison.PART_COUNT, StorageCodec::readSummary));
             default -> throw WireReader.createTagError("storage answer", tag);
@@ -95,7 +97,12 @@ final class StorageCodec {
 
     static WireWriter writeNotice(WireWriter writer, StorageNotice notice) {
         return switch (notice) {
-            case StorageNotice.Range(long radius) -> writer.writeByte(RANGE).writeLong(radius);
+            case StorageNotice.Range(StorageRange range) ->
+                writer.writeByte(RANGE)
+                        .writeLong(range.extent().counterclockwise())
+                        .writeLong(range.extent().clockwise())
+                        .writeLong(range.radius())
+                        .writeBoolean(range.hasCapacity());
         };
     }
 
@@ -104,7 +111,16 @@ final class StorageCodec {
         if (tag != RANGE) {
             throw WireReader.createTagError("storage notice", tag);
         }
-        return new StorageNotice.Range(readRadius(reader));
+        Extent extent = new Extent(readDistance(reader), readDistance(reader));
+        return new StorageNotice.Range(new StorageRange(extent, readDistance(reader), reader.readBoolean()));
+    }
+
+    private static WireWriter writeArc(WireWriter writer, Arc arc) {
+        return writer.writeLong(arc.start()).writeLong(arc.span());
+    }
+
+    private static Arc readArc(WireReader reader) {
+        return new Arc(reader.readLong(), reader.readLong());
     }
 
     private static WireWriter writeSummary(WireWriter writer, KeySummary summary) {
@@ -115,11 +131,11 @@ final class StorageCodec {
         return new KeySummary(reader.readNonNegativeInt(), reader.readLong());
     }
 
-    private static long readRadius(WireReader reader) {
-        long radius = reader.readLong();
-        if (radius < 0) {
-            throw new MalformedMessageException("expected a non-negative radius, got " + radius);
+    private static long readDistance(WireReader reader) {
+        long distance = reader.readLong();
+        if (distance < 0) {
+            throw new MalformedMessageException("expected a non-negative distance, got " + distance);
         }
-        return radius;
+        return distance;
     }
 }

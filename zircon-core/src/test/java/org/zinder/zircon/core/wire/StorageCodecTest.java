@@ -19,9 +19,11 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.model.StorageRange;
 
 class StorageCodecTest {
     private static final ChunkKey KEY = new ChunkKey(1, 2, 3, 4);
@@ -31,13 +33,15 @@ class StorageCodecTest {
 
     @Test
     void everyStorageMessageSurvivesARoundTripWithinTheSizeLimit() {
-        List<Message> messages = new ArrayList<>(List.of(new StorageNotice.Range(5)));
+        List<Message> messages =
+                new ArrayList<>(List.of(new StorageNotice.Range(new StorageRange(new Extent(3, 4), 5, true))));
         Stream.of(
                         new StorageQuery.Store(STAMPED),
                         new StorageQuery.Probe(KEY),
                         new StorageQuery.Verify(KEY),
                         new StorageQuery.Read(KEY),
                         new StorageQuery.ReadNewer(KEY, -1),
+                        new StorageQuery.ListNodes(new Arc(-1, 2)),
                         new StorageQuery.Pull(KEY, 3, true),
                         new StorageQuery.Compare(Arc.WHOLE_RING, new KeySummary(1, -2)))
                 .forEach(query -> messages.add(new Message.Request(1, query)));
@@ -47,9 +51,9 @@ class StorageCodecTest {
                                 new StorageAnswer.Stored(),
                                 new StorageAnswer.Copy(STAMPED),
                                 new StorageAnswer.Busy(),
-                                new Comparison(7, Collections.nCopies(Comparison.MAX_KEY_COUNT, KEY), List.of()),
+                                new Comparison(Collections.nCopies(Comparison.MAX_KEY_COUNT, KEY), List.of()),
                                 new Comparison(
-                                        7, List.of(), Collections.nCopies(Comparison.PART_COUNT, KeySummary.EMPTY))))
+                                        List.of(), Collections.nCopies(Comparison.PART_COUNT, KeySummary.EMPTY))))
                 .forEach(answer -> messages.add(new Message.Response(1, answer)));
 
         for (Message message : messages) {
@@ -61,17 +65,18 @@ class StorageCodecTest {
 
     @Test
     void comparisonHasTheDocumentedBytes() {
-        byte[] bytes = HexFormat.of().parseHex("0300000009" + "0705" + "7fffffffffffffff" + "0001" + KEY_HEX + "0000");
+        byte[] bytes = HexFormat.of().parseHex("0300000009" + "0705" + "0001" + KEY_HEX + "0000");
 
         assertThat(MessageCodec.decode(ByteBuffer.wrap(bytes)))
-                .isEqualTo(new Message.Response(9, new Comparison(Long.MAX_VALUE, List.of(KEY), List.of())));
+                .isEqualTo(new Message.Response(9, new Comparison(List.of(KEY), List.of())));
     }
 
     @Test
     void negativeRadiusAndOversizedKeyListAreRejected() {
         List<ChunkKey> keys = Collections.nCopies(Comparison.MAX_KEY_COUNT + 1, KEY);
-        for (Message message :
-                List.of(new StorageNotice.Range(-1), new Message.Response(1, new Comparison(0, keys, List.of())))) {
+        for (Message message : List.of(
+                new StorageNotice.Range(new StorageRange(new Extent(3, 4), -1, true)),
+                new Message.Response(1, new Comparison(keys, List.of())))) {
             assertThatThrownBy(() -> MessageCodec.decode(ByteBuffer.wrap(MessageCodec.encode(message))))
                     .isInstanceOf(MalformedMessageException.class);
         }

@@ -52,6 +52,9 @@ enum Diagnosis {
             "warning",
             "Other nodes cannot reach this one, so it can read but stores nothing. Hole punching failed too. Forward"
                     + " its UDP port in your router or set --port-mapping upnp, and allow the port in your firewall."),
+    NETWORK_FULL(
+            "error",
+            "The network is full around this node's keys, so inserts are refused and lost copies are not replaced. The archive needs more space: raise 'storage', or add nodes."),
     DISK_FULL(
             "info",
             "The store is full, so this node covers fewer keys. To hold more, raise 'storage', or free disk space if"
@@ -103,6 +106,7 @@ enum Diagnosis {
             case FILE_SYSTEM_FULL -> disk.fileSystemFull();
             case NETWORK_TOO_SMALL -> isSettled && status.networkSize() > 0 && knownSize < MIN_NETWORK_SIZE;
             case NOT_REACHABLE -> isSettled && donatesDisk && !isReachable;
+            case NETWORK_FULL -> donatesDisk && status.storage().neighborhoodFull();
             case DISK_FULL -> donatesDisk && status.storage().full() && !disk.failing();
             case JOINING -> isNew && !status.ready();
             case CATCHING_UP ->

@@ -25,12 +25,14 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.SignedContact;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.model.StorageRange;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.core.wire.MessageCodec;
 
@@ -57,10 +59,9 @@ class MessageFuzzTest implements FuzzTarget {
                                 new Answer.SignedContacts(
                                         List.of(new SignedContact(contact, Opaque.of(new byte[284]), 1)))),
                         new Message.Response(7, new Answer.Contacts(List.of(contact, contact))),
-                        new Message.Response(
-                                8, new StorageAnswer.Comparison(7, List.of(KEY), List.of(KeySummary.EMPTY))),
+                        new Message.Response(8, new StorageAnswer.Comparison(List.of(KEY), List.of(KeySummary.EMPTY))),
                         new Message.TunnelFrame(9, true, Opaque.of(new byte[88])),
-                        new StorageNotice.Range(5),
+                        new StorageNotice.Range(new StorageRange(new Extent(3, 4), 5, true)),
                         new PeerStatus(
                                 4,
                                 PeerStatus.Interest.ROUTING,

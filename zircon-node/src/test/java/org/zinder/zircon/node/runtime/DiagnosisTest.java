@@ -26,6 +26,7 @@ class DiagnosisTest {
             VOLUNTEER, 60,  7,   8, DIRECT, healthy,   network_too_small
             VOLUNTEER, 60, 30, 100, DIRECT, unsynced,  catching_up
             VOLUNTEER, 60, 30, 100, DIRECT, full,      disk_full
+            VOLUNTEER, 60, 30, 100, DIRECT, full-network, network_full disk_full
             VOLUNTEER, 60, 30, 100, DIRECT, failing,   disk_error
             VOLUNTEER, 60, 30, 100, DIRECT, full-failing, disk_error
             VOLUNTEER, 60, 30, 100, DIRECT, no-space,  file_system_full
@@ -56,7 +57,14 @@ class DiagnosisTest {
                 condition.equals("conflict"),
                 new MembershipStatus(
                         1, condition.equals("revoked"), condition.equals("old-key") || condition.equals("revoked")),
-                new StorageStatus(!condition.equals("unsynced"), condition.startsWith("full"), 0, 0, 0, 0),
+                new StorageStatus(
+                        !condition.equals("unsynced"),
+                        condition.startsWith("full"),
+                        condition.equals("full-network"),
+                        0,
+                        0,
+                        0,
+                        0),
                 Map.of());
 
         DiskHealth disk = new DiskHealth(

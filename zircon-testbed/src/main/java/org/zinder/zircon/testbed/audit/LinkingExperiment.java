@@ -10,6 +10,7 @@ import org.zinder.zircon.testbed.simulation.scenario.LoadMix;
 import org.zinder.zircon.testbed.simulation.scenario.Scenario;
 import org.zinder.zircon.testbed.simulation.scenario.Simulation;
 import org.zinder.zircon.testbed.simulation.scenario.SimulationOptions;
+import org.zinder.zircon.testbed.simulation.scenario.StorageModel;
 
 /** Runs the simulator's trace check on small networks, where paths most often return to a guard. */
 final class LinkingExperiment {
@@ -55,6 +56,7 @@ final class LinkingExperiment {
                             FETCHES_PER_SECOND,
                             UnaryOperator.identity(),
                             LoadMix.ARCHIVE,
+                            StorageModel.DEFAULT,
                             HostModel.DEDICATED,
                             1),
                     _ -> {})) {

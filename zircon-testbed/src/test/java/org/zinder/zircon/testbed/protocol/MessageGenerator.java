@@ -23,12 +23,14 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.SignedContact;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.model.StorageRange;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -69,7 +71,10 @@ final class MessageGenerator {
             case 3 -> new Message.TunnelClose(id, random.nextBoolean());
             case 4 ->
                 drawOneOf(
-                        new StorageNotice.Range(drawLocation() & Long.MAX_VALUE),
+                        new StorageNotice.Range(new StorageRange(
+                                new Extent(drawLocation() & Long.MAX_VALUE, drawLocation() & Long.MAX_VALUE),
+                                drawLocation() & Long.MAX_VALUE,
+                                random.nextBoolean())),
                         new ContactNotice(
                                 drawAddress(),
                                 random.nextBoolean() ? null : Opaque.of(new byte[3]),
@@ -105,6 +110,7 @@ final class MessageGenerator {
                         new FetchResult.Found(new SimulatedChunk(drawKey())));
             case 1 ->
                 drawOneOf(
+                        new Answer.NetworkFull(),
                         Answer.ReplicaCount.of(_ -> drawCount() & 0xff),
                         new Answer.Outcome(random.nextBoolean()),
                         new Answer.TunnelOpened(drawOpaque()));
@@ -122,7 +128,6 @@ final class MessageGenerator {
                         drawOneOf(StorageAnswer.KeyState.values()));
             default ->
                 new StorageAnswer.Comparison(
-                        drawLocation() & Long.MAX_VALUE,
                         drawList(StorageAnswer.Comparison.MAX_KEY_COUNT, this::drawKey),
                         drawList(StorageAnswer.Comparison.PART_COUNT, this::drawSummary));
         };
@@ -146,6 +151,7 @@ final class MessageGenerator {
             default ->
                 drawOneOf(
                         new StorageQuery.Store(drawStampedChunk()),
+                        new StorageQuery.ListNodes(new Arc(drawLocation(), drawLocation())),
                         new StorageQuery.Probe(drawKey()),
                         new StorageQuery.Verify(drawKey()),
                         new StorageQuery.Read(drawKey()),

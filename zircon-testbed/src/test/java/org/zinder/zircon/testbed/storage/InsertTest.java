@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
+import org.zinder.zircon.testbed.simulation.TrueNeighborhoods;
 
 class InsertTest {
     @Test
@@ -23,6 +29,28 @@ class InsertTest {
                         .hasSizeGreaterThanOrEqualTo(Archive.REPLICA_COUNT)
                         .contains(archive.listReplicaSet(key).getFirst());
             }
+        }
+    }
+
+    @Test
+    void distantCoordinatorAcknowledgesOnlyCopiesInTheTrueNeighborhood() {
+        try (Archive archive = new Archive(7, 200)) {
+            TrueNeighborhoods neighborhoods = new TrueNeighborhoods(archive.network.getNodes(), Archive.REPLICA_COUNT);
+            NavigableMap<Long, Chunk> chunksByDistance = new TreeMap<>();
+            Stream.generate(archive::createChunk).limit(3000).forEach(chunk -> {
+                Member farthestCoordinator =
+                        archive.listClosestNodes(chunk.getKey(), 1).getLast().getMember();
+                chunksByDistance.put(
+                        Locations.getDistance(
+                                farthestCoordinator.getLocation(),
+                                chunk.getKey().getLocation()),
+                        chunk);
+            });
+
+            chunksByDistance.descendingMap().values().stream().limit(150).forEach(chunk -> {
+                assertThat(archive.network.insert(archive.drawNode(), chunk)).isTrue();
+                assertThat(neighborhoods.countReplicas(chunk.getKey())).isGreaterThanOrEqualTo(Archive.REPLICA_COUNT);
+            });
         }
     }
 

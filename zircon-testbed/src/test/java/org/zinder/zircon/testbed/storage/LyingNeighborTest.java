@@ -32,7 +32,6 @@ import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.model.TrustPolicy;
-import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
@@ -50,7 +49,7 @@ class LyingNeighborTest {
     private static Answer falsify(Lie lie, StorageQuery query, Answer honest, RandomGenerator random) {
         return switch (lie) {
             case DENIES_EVERYTHING ->
-                query instanceof StorageQuery.Compare ? createComparison(List.of(), List.of()) : KeyState.DENIED;
+                query instanceof StorageQuery.Compare ? new Comparison(List.of(), List.of()) : KeyState.DENIED;
             case SENDS_WRONG_CHUNKS ->
                 switch (query) {
                     case StorageQuery.Read _ -> new FetchResult.Found(SimulatedChunk.createRandom(random));
@@ -60,19 +59,15 @@ class LyingNeighborTest {
                 };
             case INVENTS_KEYS ->
                 query instanceof StorageQuery.Compare compare
-                        ? createComparison(inventKeys(compare.arc(), random), List.of())
+                        ? new Comparison(inventKeys(compare.arc(), random), List.of())
                         : honest;
             case INVENTS_SUMMARIES ->
                 query instanceof StorageQuery.Compare
-                        ? createComparison(
+                        ? new Comparison(
                                 List.of(), Collections.nCopies(Comparison.PART_COUNT, new KeySummary(1_000_000, 1)))
                         : honest;
             case REFUSES_EVERYTHING -> FetchResult.RETRY_LATER;
         };
-    }
-
-    private static Comparison createComparison(List<ChunkKey> keys, List<KeySummary> parts) {
-        return new Comparison(NeighborView.UNLIMITED_RADIUS, keys, parts);
     }
 
     private static List<ChunkKey> inventKeys(Arc arc, RandomGenerator random) {
@@ -89,7 +84,7 @@ class LyingNeighborTest {
             archive.preloadChunks(300);
             List<SimulatedNode> nodes = archive.network.getNodes();
             RandomGenerator random = new SplittableRandom(2);
-            StorageLiar.install(nodes.get(5), (query, honest) -> falsify(lie, query, honest, random));
+            ByzantineStorageNode.install(nodes.get(5), (query, honest) -> falsify(lie, query, honest, random));
             for (SimulatedNode node : nodes.subList(12, 18)) {
                 node.crash();
                 node.wipeDisk();
@@ -113,7 +108,7 @@ class LyingNeighborTest {
     void liarThatConfirmsEveryKeyCannotCauseTheEvictionOfLastCopies() {
         try (Archive archive = new Archive(3, 24)) {
             List<SimulatedNode> nodes = archive.network.getNodes();
-            StorageLiar.install(
+            ByzantineStorageNode.install(
                     nodes.get(4),
                     (query, honest) -> query instanceof StorageQuery.Probe || query instanceof StorageQuery.Verify
                             ? KeyState.COMMITTED

@@ -100,8 +100,12 @@ class ReplicaEvidenceTest {
                     .toList();
             List<SimulatedNode> nodes = archive.network.getNodes();
 
-            assertThat(countReplicas(archive, nodes, archive.keys)).allMatch(count -> count.orElse(0) > 0);
-            assertThat(countReplicas(archive, nodes, absentKeys)).containsOnly(OptionalInt.of(0));
+            // The liar is the exit of few tunnels, so the counts are repeated through new ones.
+            for (int round = 0; round < 10 && lieCount.get() <= 5; round++) {
+                assertThat(countReplicas(archive, nodes, archive.keys)).allMatch(count -> count.orElse(0) > 0);
+                assertThat(countReplicas(archive, nodes, absentKeys)).containsOnly(OptionalInt.of(0));
+                archive.network.runFor(Duration.ofMinutes(10));
+            }
             assertThat(lieCount).hasValueGreaterThan(5);
         }
     }

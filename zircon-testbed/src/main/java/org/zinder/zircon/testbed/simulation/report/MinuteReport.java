@@ -18,6 +18,9 @@ public record MinuteReport(
      *
      * @param coreUtilization the work that the shared cores with running nodes got, over their time
      * @param overloadedShare the nodes whose event loop lags
+     * @param underReplicatedKeyCount the keys with fewer than k copies in their true neighborhood
+     * @param longestRepairMinutes the longest time for which one of those has not had k copies at any census
+     * @param usedSpaceShare k times the archive, over the quotas of the ring nodes
      * @param holderReadsPerSecond the chunks of a crowd that disks served
      * @param maxHolderReadsPerSecond the same for the busiest disk
      */
@@ -35,6 +38,11 @@ public record MinuteReport(
             int lowestReplicaCount,
             int lowestReadableReplicaCount,
             double meanReplicaCount,
+            int underReplicatedKeyCount,
+            int longestRepairMinutes,
+            double usedSpaceShare,
+            double fullNodeShare,
+            int maxLinkCount,
             double holderReadsPerSecond,
             double maxHolderReadsPerSecond) {}
 }

@@ -62,6 +62,8 @@ public record SimulationReport(
             long seed,
             String profile,
             String churn,
+            String quotas,
+            long archiveBytes,
             double fetchesPerSecond,
             String repairPolicy,
             long pathCacheBytes,

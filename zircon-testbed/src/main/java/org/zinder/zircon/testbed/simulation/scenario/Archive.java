@@ -17,8 +17,6 @@ import org.zinder.zircon.core.model.ChunkKey;
  */
 final class Archive {
     private static final int SAMPLES_PER_NODE = 10;
-    private static final long SAMPLE_COST_BYTES =
-            14_000_000_000_000L / SimulationOptions.TARGET_NODE_COUNT / SAMPLES_PER_NODE;
 
     private static final long ABSENT = -2;
     private static final long INSERTED = -1;
@@ -28,20 +26,22 @@ final class Archive {
 
     private final List<ChunkKey> samples;
     private final BitSet savedIndices = new BitSet();
+    private final long sampleCostBytes;
     private int keyCount;
 
-    Archive(int nodeCount, SplittableRandom random) {
+    Archive(int nodeCount, double sizeBytes, SplittableRandom random) {
         long[] locations =
                 random.longs((long) nodeCount * SAMPLES_PER_NODE).sorted().toArray();
         samples = IntStream.range(0, locations.length)
                 .mapToObj(index -> new ChunkKey(locations[index], random.nextLong(), index, SAMPLE))
                 .toList();
+        sampleCostBytes = Math.round(sizeBytes / samples.size());
         keyCount = samples.size();
         savedIndices.set(0, keyCount);
     }
 
-    static long getCostBytes(ChunkKey key) {
-        return key.word3() == SAMPLE ? SAMPLE_COST_BYTES : Chunk.SIZE_BYTES;
+    long getCostBytes(ChunkKey key) {
+        return key.word3() == SAMPLE ? sampleCostBytes : Chunk.SIZE_BYTES;
     }
 
     static int getIndex(ChunkKey storedKey) {
@@ -63,6 +63,10 @@ final class Archive {
 
     static ChunkKey drawAbsentKey(RandomGenerator random) {
         return new ChunkKey(random.nextLong(), random.nextLong(), -1, ABSENT);
+    }
+
+    long getSizeBytes() {
+        return sampleCostBytes * samples.size();
     }
 
     List<ChunkKey> getSamples() {

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,8 +23,6 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /** Creates the nodes, and makes them leave, return and arrive as the churn model says. */
 final class Population {
-    private static final long MIN_CAPACITY_BYTES = 5_000_000_000L;
-    private static final long MAX_CAPACITY_BYTES = 50_000_000_000L;
 
     /** Seeds have a public address and do not churn, but a fault hits them like any node. */
     private static final int NODES_PER_SEED = 400;
@@ -68,12 +65,13 @@ final class Population {
     void preloadDisks(Archive archive) {
         List<SimulatedNode> ringNodes =
                 network.getNodes().stream().filter(Population::canJoinRing).toList();
+        DiskHistory history = new DiskHistory(archive, ringNodes, network.getReplicaCount());
         if (options.churn() == ChurnModel.RETURNING && options.loadMix() == LoadMix.ARCHIVE) {
-            new DiskHistory(archive, network.getReplicaCount())
-                    .preloadDisks(ringNodes, initialSessions, options.churn(), random);
+            history.replayChurn(initialSessions, options.churn(), random);
         } else {
-            Preloader.preloadArchive(archive, ringNodes, new HashSet<>(absentNodes), network.getReplicaCount());
+            history.placeOnAllNodes();
         }
+        history.writeDisks(initialSessions.keySet());
         List<SimulatedNode> onlineRingNodes =
                 initialNodes.stream().filter(Population::canJoinRing).toList();
         int ringSize = onlineRingNodes.size();
@@ -87,6 +85,14 @@ final class Population {
                             SizeHistory.of(0, ringSize),
                             null));
         }
+    }
+
+    /** The space of the nodes that are online at the start and can take a ring position. */
+    long getInitialQuotaBytes() {
+        return initialNodes.stream()
+                .filter(Population::canJoinRing)
+                .mapToLong(node -> node.getChunkStore().getCapacityBytes())
+                .sum();
     }
 
     void startInitialNodes() {
@@ -174,7 +180,7 @@ final class Population {
         throw new IllegalStateException("no running node in " + MAX_READER_DRAW_COUNT + " draws");
     }
 
-    private static boolean canJoinRing(SimulatedNode node) {
+    static boolean canJoinRing(SimulatedNode node) {
         return node.getConditions().natKind() != NatKind.SYMMETRIC;
     }
 
@@ -238,7 +244,7 @@ final class Population {
         NodeConditions conditions = options.profile().getNodeConditions(options.seed(), index);
         SimulatedNode node =
                 network.createNode(Role.PUBLISHER, index < seedCount ? conditions.withoutNat() : conditions);
-        node.getChunkStore().setCapacityBytes(random.nextLong(MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES));
+        node.getChunkStore().setCapacityBytes(options.storage().quotas().drawQuotaBytes(random));
         stores.add(new ArchiveChunkStore(node.getChunkStore()));
         node.setChunkStoreView(stores.getLast());
         return node;

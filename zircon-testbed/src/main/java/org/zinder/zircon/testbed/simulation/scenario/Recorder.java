@@ -102,6 +102,17 @@ final class Recorder {
                 replicas.lowestCount(),
                 replicas.lowestReadableCount(),
                 replicas.meanCount(),
+                replicas.underReplicatedKeyCount(),
+                replicas.longestRepairMinutes(),
+                replicas.usedSpaceShare(),
+                (double) statuses.stream()
+                                .filter(status -> status.storage().full())
+                                .count()
+                        / statuses.size(),
+                statuses.stream()
+                        .mapToInt(status -> status.links().total())
+                        .max()
+                        .orElse(0),
                 (double) hotReads.getSum() / MINUTE_SECONDS,
                 (double) hotReads.getMax() / MINUTE_SECONDS));
         return createMinuteReport(networkByMinute.size() - 1);
@@ -180,6 +191,8 @@ final class Recorder {
                 options.seed(),
                 options.profile().toString(),
                 options.churn().toString(),
+                options.storage().quotas().toString(),
+                census.getArchiveBytes(),
                 options.fetchesPerSecond(),
                 settings.repairPolicy().name().toLowerCase(Locale.ROOT),
                 settings.pathCacheBytes(),

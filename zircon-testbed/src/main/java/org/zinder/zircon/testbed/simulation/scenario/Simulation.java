@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.simulation.scenario;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -26,11 +27,14 @@ public final class Simulation implements AutoCloseable {
         this.network =
                 new SimulatedNetwork(options.seed(), options.profile(), options.hostModel(), options.threadCount());
         if (options.loadMix() == LoadMix.ARCHIVE) {
-            network.setChunkCostFunction(Archive::getCostBytes);
+            network.setChunkCostFunction(this::getCostBytes);
         }
         network.setSettingsOperator(options.settingsOperator());
-        this.archive = new Archive(options.nodeCount(), network.getRandom().split());
+        SplittableRandom archiveRandom = network.getRandom().split();
         this.population = new Population(network, options);
+        double archiveBytes = options.storage()
+                .computeArchiveBytes(options.getScale(), population.getInitialQuotaBytes(), network.getReplicaCount());
+        this.archive = new Archive(options.nodeCount(), archiveBytes, archiveRandom);
     }
 
     public SimulatedNetwork getNetwork() {
@@ -63,6 +67,10 @@ public final class Simulation implements AutoCloseable {
     @Override
     public void close() {
         network.close();
+    }
+
+    private long getCostBytes(ChunkKey key) {
+        return archive.getCostBytes(key);
     }
 
     private SimulationReport measureUnderLoad() {

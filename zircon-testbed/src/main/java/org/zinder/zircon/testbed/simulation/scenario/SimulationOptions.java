@@ -25,6 +25,7 @@ public record SimulationOptions(
         double fetchesPerSecond,
         UnaryOperator<NodeSettings> settingsOperator,
         LoadMix loadMix,
+        StorageModel storage,
         HostModel hostModel,
         int threadCount) {
     /** The archive, the inserts, the crowd and the default load are in proportion to this size. */

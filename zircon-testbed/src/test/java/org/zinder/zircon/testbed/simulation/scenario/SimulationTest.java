@@ -109,6 +109,7 @@ class SimulationTest {
                         40,
                         UnaryOperator.identity(),
                         LoadMix.ARCHIVE,
+                        StorageModel.DEFAULT,
                         HostModel.DEDICATED,
                         threadCount),
                 _ -> {});
@@ -127,6 +128,7 @@ class SimulationTest {
                         40,
                         UnaryOperator.identity(),
                         LoadMix.BENCH,
+                        StorageModel.DEFAULT,
                         new HostModel(5, HostModel.DEFAULT_PACKET_CPU_NANOS, 8_700_000),
                         threadCount),
                 _ -> {});
@@ -146,6 +148,7 @@ class SimulationTest {
                         fetchesPerSecond,
                         UnaryOperator.identity(),
                         LoadMix.ARCHIVE,
+                        StorageModel.DEFAULT,
                         HostModel.DEDICATED,
                         1),
                 preparation);

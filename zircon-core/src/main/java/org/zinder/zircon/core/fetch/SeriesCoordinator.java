@@ -1,4 +1,4 @@
-package org.zinder.zircon.core.storage;
+package org.zinder.zircon.core.fetch;
 
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -12,13 +12,14 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.placement.NodeSet;
 import org.zinder.zircon.core.placement.ViewTracker;
 
 /**
  * Finds the newest chunk of a series. It asks the neighborhood for a newer chunk than the newest that it has seen, and
  * answers only with the evidence that a not-found for the next step would need ({@code no-false-not-found}).
  */
-final class SeriesCoordinator {
+public final class SeriesCoordinator {
     /** The second poll is the last, unless newer chunks arrive meanwhile. Beyond this count: retry-later. */
     private static final int MAX_POLL_COUNT = 4;
 
@@ -34,7 +35,7 @@ final class SeriesCoordinator {
     private long newestVersion = SignedChunk.NO_VERSION;
     private int pollCount;
 
-    SeriesCoordinator(
+    public SeriesCoordinator(
             Scheduler scheduler,
             NeighborClient client,
             ViewTracker views,
@@ -49,7 +50,7 @@ final class SeriesCoordinator {
         this.callback = callback;
     }
 
-    void start() {
+    public void start() {
         StorageQuery query = new StorageQuery.ReadNewer(seriesKey, newestVersion);
         client.request(views.getView(), NeighborView.SELF_INDEX, query, LOCAL_READ_TIMEOUT, answer -> {
             recordChunk(answer);
@@ -73,7 +74,7 @@ final class SeriesCoordinator {
         };
         new FetchCoordinator(
                         scheduler, pollingClient, views, seriesKey, allowedColors, answer -> onPolled(query, answer))
-                .start(0);
+                .start(NodeSet.EMPTY);
     }
 
     private void onPolled(StorageQuery.ReadNewer query, Answer answer) {

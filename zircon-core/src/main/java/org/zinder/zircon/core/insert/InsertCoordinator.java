@@ -1,4 +1,4 @@
-package org.zinder.zircon.core.storage;
+package org.zinder.zircon.core.insert;
 
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -10,9 +10,8 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 import org.zinder.zircon.core.placement.Placement;
-import org.zinder.zircon.core.placement.ReplicaPoll;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
@@ -30,22 +29,23 @@ final class InsertCoordinator {
     private final NeighborView view;
     private final Placement placement;
     private final StorageQuery.Store query;
-    private final Consumer<Answer.ReplicaCount> callback;
+    private final Consumer<Answer> callback;
     private final Alarm alarm;
     private final long startedAtNanos;
-    private long asked;
-    private long pending;
-    private long lagging;
-    private long confirmed;
+    private NodeSet asked = NodeSet.EMPTY;
+    private NodeSet pending = NodeSet.EMPTY;
+    private NodeSet lagging = NodeSet.EMPTY;
+    private NodeSet confirmed = NodeSet.EMPTY;
+    private NodeSet full = NodeSet.EMPTY;
     private boolean finished;
 
-    /** {@code callback} receives the number of confirmed copies. */
+    /** {@code callback} receives the {@link Answer.ReplicaCount} of the confirmed copies, or {@link Answer.NetworkFull}. */
     InsertCoordinator(
             Scheduler scheduler,
             NeighborClient client,
             NeighborView view,
             StampedChunk stampedChunk,
-            Consumer<Answer.ReplicaCount> callback) {
+            Consumer<Answer> callback) {
         this.scheduler = scheduler;
         this.client = client;
         this.view = view;
@@ -62,33 +62,39 @@ final class InsertCoordinator {
     }
 
     private void advance() {
-        if (ReplicaPoll.countByColor(view, confirmed).isSufficient(view.getReplicaCount())) {
+        if (view.isSufficient(confirmed) || isShortOfSpace()) {
             finish();
             return;
         }
         // A suspected node still receives the chunk, or it could deny the key later, but is not waited for.
-        long suspected = view.selectNodes(Neighbor::isSuspected);
-        long recipients;
-        while ((recipients = placement.selectRecipients(confirmed | (pending & ~lagging), asked)) != 0) {
-            asked |= recipients;
-            pending |= recipients;
-            lagging |= recipients & suspected;
-            NodeSets.forEach(
-                    recipients,
+        NodeSet suspected = view.selectNodes(Neighbor::isSuspected);
+        for (NodeSet recipients = selectRecipients(); !recipients.isEmpty(); recipients = selectRecipients()) {
+            asked = asked.with(recipients);
+            pending = pending.with(recipients);
+            lagging = lagging.with(recipients.intersect(suspected));
+            recipients.forEach(
                     index -> client.request(view, index, query, STORE_TIMEOUT, answer -> onAnswer(index, answer)));
         }
-        if (pending == 0) {
+        if (pending.isEmpty()) {
             finish();
-        } else if (2 * Long.bitCount(confirmed) > view.getReplicaCount()) {
+        } else if (2 * confirmed.size() > view.getReplicaCount()) {
             // Measuring against the other nodes keeps a queue on this node's uplink from causing extra copies.
             long elapsedNanos = scheduler.getNanoTime() - startedAtNanos;
             alarm.runWithin(Math.min(Math.max(MIN_LAG_TIMEOUT_NANOS, elapsedNanos), DEADLINE_NANOS - elapsedNanos));
         }
     }
 
+    private NodeSet selectRecipients() {
+        return placement.selectInsertRecipients(confirmed.with(pending.without(lagging)), asked);
+    }
+
     private void onAnswer(int index, Answer answer) {
-        pending &= ~NodeSets.of(index);
-        confirmed |= answer instanceof StorageAnswer.Stored ? NodeSets.of(index) : 0;
+        pending = pending.without(index);
+        if (answer instanceof StorageAnswer.Stored) {
+            confirmed = confirmed.with(index);
+        } else if (answer instanceof Answer.NetworkFull) {
+            full = full.with(index);
+        }
         if (!finished) {
             advance();
         }
@@ -98,7 +104,7 @@ final class InsertCoordinator {
         if (scheduler.getNanoTime() - startedAtNanos >= DEADLINE_NANOS) {
             finish();
         } else {
-            lagging |= pending;
+            lagging = lagging.with(pending);
             advance();
         }
     }
@@ -106,6 +112,11 @@ final class InsertCoordinator {
     private void finish() {
         finished = true;
         alarm.cancel();
-        callback.accept(ReplicaPoll.countByColor(view, confirmed));
+        callback.accept(isShortOfSpace() ? new Answer.NetworkFull() : view.countReplicas(confirmed));
+    }
+
+    /** An insert that cannot succeed stores no further copy, since that would only use up the last space. */
+    private boolean isShortOfSpace() {
+        return view.isShortOfSpace(placement.getCandidates().without(full));
     }
 }

@@ -1,6 +1,7 @@
-package org.zinder.zircon.core.storage;
+package org.zinder.zircon.core.fetch;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.Neighbor;
@@ -13,7 +14,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
-import org.zinder.zircon.core.placement.NodeSets;
+import org.zinder.zircon.core.placement.NodeSet;
 import org.zinder.zircon.core.placement.Placement;
 import org.zinder.zircon.core.placement.ViewTracker;
 import org.zinder.zircon.core.support.Alarm;
@@ -22,7 +23,7 @@ import org.zinder.zircon.core.support.Alarm;
  * Finds a chunk in its neighborhood, or the evidence that it was never saved. It sends nothing to a node outside the
  * allowed colors ({@code unlinkable}).
  */
-final class FetchCoordinator {
+public final class FetchCoordinator {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1200);
     private static final int MAX_READ_COUNT = 4;
@@ -36,23 +37,26 @@ final class FetchCoordinator {
     private final ChunkKey key;
     private final Consumer<Answer> callback;
     private final Alarm hedgeAlarm;
-    private final long polled;
-    private final long voters;
-    private final long suspected;
-    /** Nodes that listed the key or claimed a copy. */
-    private long holders;
+    private final NodeSet polled;
+    private final NodeSet voters;
+    private final NodeSet suspected;
 
-    private long readNodes;
-    private long openReads;
-    private long awaitedProbes;
-    private long answered;
-    private long denying;
+    /** A short replica set may lack distant holders that have not linked to this node yet. */
+    private final boolean replicaSetVisible;
+    /** Nodes that listed the key or claimed a copy. */
+    private NodeSet holders = NodeSet.EMPTY;
+
+    private NodeSet readNodes = NodeSet.EMPTY;
+    private NodeSet openReads = NodeSet.EMPTY;
+    private NodeSet awaitedProbes = NodeSet.EMPTY;
+    private NodeSet answered = NodeSet.EMPTY;
+    private NodeSet denying = NodeSet.EMPTY;
     private boolean probing;
     private boolean known;
     private boolean readOverdue;
     private boolean finished;
 
-    FetchCoordinator(
+    public FetchCoordinator(
             Scheduler scheduler,
             NeighborClient client,
             ViewTracker views,
@@ -66,18 +70,23 @@ final class FetchCoordinator {
         this.callback = callback;
         this.hedgeAlarm = new Alarm(scheduler, this::onReadOverdue);
         Placement placement = view.getPlacement(key.getLocation());
-        this.polled = placement.getNeighborhood() & view.getNodes(allowedColors);
-        this.voters = placement.getReplicaSet() & polled;
+        this.polled = placement
+                .getNeighborhood()
+                .with(view.findClosestNodes(key.getLocation()))
+                .intersect(view.getNodes(allowedColors));
+        NodeSet replicaSet = placement.getReplicaSet();
+        this.voters = replicaSet.intersect(polled);
+        this.replicaSetVisible = 2 * replicaSet.size() > view.getReplicaCount();
         this.suspected = view.selectNodes(Neighbor::isSuspected);
     }
 
     /** {@code listedHolders} may include any color. With a known holder a fetch costs one request. */
-    void start(long listedHolders) {
-        holders = listedHolders & polled & ~suspected;
-        if (holders == 0) {
+    public void start(NodeSet listedHolders) {
+        holders = listedHolders.intersect(polled).without(suspected);
+        if (holders.isEmpty()) {
             probeNodes();
             // A member of the replica set probably has the chunk, which saves the round trip of the probe.
-            readFromFastest(voters & view.getOtherNodes() & ~suspected);
+            readFromFastest(voters.without(NeighborView.SELF_INDEX).without(suspected));
         }
         advance();
     }
@@ -86,28 +95,28 @@ final class FetchCoordinator {
         if (finished) {
             return;
         }
-        if (openReads == 0 || readOverdue) {
-            readFromFastest(holders & ~readNodes);
+        if (openReads.isEmpty() || readOverdue) {
+            readFromFastest(holders.without(readNodes));
         }
-        if (!probing && openReads == 0) {
+        if (!probing && openReads.isEmpty()) {
             probeNodes();
         }
-        if (probing && awaitedProbes == 0 && (openReads & holders) == 0 && !hasUntriedHolder()) {
+        if (probing && awaitedProbes.isEmpty() && !openReads.intersects(holders) && !hasUntriedHolder()) {
             finish(hasDenialEvidence() ? FetchResult.NOT_FOUND : FetchResult.RETRY_LATER);
         }
     }
 
     private boolean hasUntriedHolder() {
-        return (holders & ~readNodes) != 0 && Long.bitCount(readNodes) < MAX_READ_COUNT;
+        return !holders.without(readNodes).isEmpty() && readNodes.size() < MAX_READ_COUNT;
     }
 
     private boolean hasDenialEvidence() {
         return !known
-                && holders == 0
-                && 2 * Long.bitCount(denying & voters) > Long.bitCount(voters)
-                && Long.bitCount(answered) >= MIN_ANSWERED_SHARE * countExpectedAnswers()
-                && view.isNear(key.getLocation())
-                && views.isAuthoritative();
+                && holders.isEmpty()
+                && replicaSetVisible
+                && 2 * denying.intersect(voters).size() > voters.size()
+                && answered.size() >= MIN_ANSWERED_SHARE * countExpectedAnswers()
+                && views.canCoordinate(key.getLocation());
     }
 
     /**
@@ -115,21 +124,22 @@ final class FetchCoordinator {
      * out first, which would otherwise leave a view in which every replica answers.
      */
     private long countExpectedAnswers() {
-        return Long.bitCount(polled | view.selectNodes(Neighbor::isSuspected)) + views.countRecentLosses();
+        return polled.with(view.selectNodes(neighbor -> neighbor.isSuspected()
+                                && view.getRingNeighbors().contains(neighbor)))
+                        .size()
+                + views.countRecentLosses();
     }
 
-    private void readFromFastest(long candidates) {
-        if (candidates == 0 || Long.bitCount(readNodes) >= MAX_READ_COUNT) {
+    private void readFromFastest(NodeSet candidates) {
+        if (candidates.isEmpty() || readNodes.size() >= MAX_READ_COUNT) {
             return;
         }
-        int fastest = Long.numberOfTrailingZeros(candidates);
-        for (long remaining = candidates; remaining != 0; remaining &= remaining - 1) {
-            int index = Long.numberOfTrailingZeros(remaining);
-            fastest = estimateReadNanos(index) < estimateReadNanos(fastest) ? index : fastest;
-        }
-        int source = fastest;
-        readNodes |= NodeSets.of(source);
-        openReads |= NodeSets.of(source);
+        int source = candidates.stream()
+                .boxed()
+                .min(Comparator.comparingLong(this::estimateReadNanos))
+                .orElseThrow();
+        readNodes = readNodes.with(source);
+        openReads = openReads.with(source);
         readOverdue = false;
         hedgeAlarm.cancel();
         hedgeAlarm.runWithin(Math.min(estimateReadNanos(source) * 5 / 4 + HEDGE_SLACK_NANOS, PROBE_TIMEOUT.toNanos()));
@@ -146,7 +156,7 @@ final class FetchCoordinator {
     }
 
     private void onReadAnswer(int index, Answer answer) {
-        openReads &= ~NodeSets.of(index);
+        openReads = openReads.without(index);
         if (answer instanceof FetchResult.Found(Chunk chunk) && chunk.getKey().equals(key)) {
             finish(answer);
         } else {
@@ -164,19 +174,17 @@ final class FetchCoordinator {
 
     private void probeNodes() {
         probing = true;
-        awaitedProbes = polled & ~suspected;
+        awaitedProbes = polled.without(suspected);
         StorageQuery probe = new StorageQuery.Probe(key);
-        NodeSets.forEach(
-                polled, index -> client.request(view, index, probe, PROBE_TIMEOUT, answer -> onProbed(index, answer)));
+        polled.forEach(index -> client.request(view, index, probe, PROBE_TIMEOUT, answer -> onProbed(index, answer)));
     }
 
     private void onProbed(int index, Answer answer) {
-        long node = NodeSets.of(index);
-        awaitedProbes &= ~node;
+        awaitedProbes = awaitedProbes.without(index);
         if (answer instanceof KeyState state) {
-            answered |= node;
-            holders |= state.hasCopy() ? node : 0;
-            denying |= state == KeyState.DENIED ? node : 0;
+            answered = answered.with(index);
+            holders = state.hasCopy() ? holders.with(index) : holders;
+            denying = state == KeyState.DENIED ? denying.with(index) : denying;
             known |= state == KeyState.LISTED;
         }
         advance();

@@ -10,7 +10,7 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
-import org.zinder.zircon.core.placement.Extent;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -20,7 +20,7 @@ import org.zinder.zircon.core.support.Counters;
  * Returns copies that are too far from their keys for reconciliation to find them, as after a partition or rapid
  * growth. Each such key is checked once, and inserted again if its neighborhood lacks it.
  */
-final class HandBack {
+final class ReplicaHandoff {
     private static final int BATCH_SIZE = 8;
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(200);
     private static final Duration START_DELAY = Duration.ofSeconds(5);
@@ -37,9 +37,9 @@ final class HandBack {
 
     private boolean failed;
 
-    HandBack(RepairContext context) {
+    ReplicaHandoff(RepairContext context) {
         this.context = context;
-        this.remoteCounter = new RemoteCounter(context, /* committedOnly= */ false);
+        this.remoteCounter = new RemoteCounter(context);
         this.sweep = new KeySweep(context, BATCH_SIZE, this::checkKey);
         this.alarm = context.createAlarm(this::startSweep);
         this.retryBackoff = new Backoff(
@@ -63,6 +63,10 @@ final class HandBack {
         if (sweepExtent != null
                 || near.contains(uncheckedExtent)
                 || !context.views().isAuthoritative()) {
+            return;
+        }
+        if (!context.views().isExtentComplete()) {
+            alarm.runWithin(START_DELAY);
             return;
         }
         sweepExtent = near;

@@ -12,19 +12,19 @@ import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /** Replaces a node's answers to storage queries, which makes an otherwise honest node a liar. */
-final class StorageLiar implements Interceptor {
+final class ByzantineStorageNode implements Interceptor {
     private final BiFunction<StorageQuery, Answer, Answer> lie;
     private final Map<RequestKey, StorageQuery> openQueries = new HashMap<>();
 
     private record RequestKey(Link link, int requestId) {}
 
-    private StorageLiar(BiFunction<StorageQuery, Answer, Answer> lie) {
+    private ByzantineStorageNode(BiFunction<StorageQuery, Answer, Answer> lie) {
         this.lie = lie;
     }
 
     /** Restarts {@code node} as a liar. {@code lie} maps a query and its honest answer to the answer that is sent. */
     static void install(SimulatedNode node, BiFunction<StorageQuery, Answer, Answer> lie) {
-        node.setHostWrapper(host -> HostTap.wrapHost(host, new StorageLiar(lie)));
+        node.setHostWrapper(host -> HostTap.wrapHost(host, new ByzantineStorageNode(lie)));
         node.restart();
     }
 

@@ -1,0 +1,103 @@
+package org.zinder.zircon.core.insert;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.Uplinks;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.placement.NeighborClient;
+import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.placement.NodeSet;
+import org.zinder.zircon.core.placement.ViewTracker;
+import org.zinder.zircon.core.support.Counters;
+
+/** Limits the inserts that this node coordinates to what its uplink can send. */
+public final class InsertAdmission {
+    /** Each open insert queues k - 1 copies on the uplink, so further ones wait their turn, holding one chunk each. */
+    private static final int MAX_OPEN_INSERTS = 6;
+
+    /** More are refused at once. */
+    private static final int MAX_WAITING_INSERTS = 48;
+
+    /** Behind more copies than the uplink sends in this time, a retry through another color is faster than waiting. */
+    private static final int MAX_BACKLOG_SECONDS = 3;
+
+    private final Host host;
+    private final ViewTracker views;
+    private final NeighborClient client;
+    private final Counters counters;
+    private final Deque<Runnable> waitingInserts = new ArrayDeque<>(0);
+    private int openInsertCount;
+
+    public InsertAdmission(Host host, ViewTracker views, NeighborClient client, Counters counters) {
+        this.host = host;
+        this.views = views;
+        this.client = client;
+        this.counters = counters;
+    }
+
+    /**
+     * A coordinator uploads k - 1 copies, so this node takes that role from closer nodes of its color that are all much
+     * slower.
+     */
+    public boolean shouldCoordinate(ChunkKey key) {
+        NeighborView view = views.getView();
+        long location = key.getLocation();
+        if (!views.canCoordinate(location)) {
+            return false;
+        }
+        long ownDistance = Locations.getDistance(view.getSelf().getLocation(), location);
+        int ownUplink = host.transport().getUplinkBytesPerSecond();
+        NodeSet closer = view.getNodes(ColorSet.of(view.getSelf().color()))
+                .filter(index -> Locations.getDistance(view.getNode(index).location(), location) < ownDistance);
+        return !closer.isEmpty()
+                && closer.stream()
+                        .allMatch(index ->
+                                Uplinks.isMuchSlower(view.getNeighbor(index).getUplinkBytesPerSecond(), ownUplink));
+    }
+
+    public boolean canAdmit(ChunkKey key) {
+        double bytesPerInsert = (views.getView().getReplicaCount() - 1.0) * Chunk.SIZE_BYTES;
+        double backlogSeconds = (openInsertCount + waitingInserts.size())
+                * bytesPerInsert
+                / Math.max(1, host.transport().getUplinkBytesPerSecond());
+        return waitingInserts.size() < MAX_WAITING_INSERTS
+                && backlogSeconds <= MAX_BACKLOG_SECONDS
+                && views.canCoordinate(key.getLocation());
+    }
+
+    /** The caller has checked {@link #canAdmit} and the stamp. Calls back exactly once. */
+    public void insertChunk(StampedChunk stampedChunk, Consumer<Answer> callback) {
+        waitingInserts.addLast(() -> startInsert(stampedChunk, callback));
+        startWaitingInserts();
+    }
+
+    private void startWaitingInserts() {
+        while (openInsertCount < MAX_OPEN_INSERTS && !waitingInserts.isEmpty()) {
+            waitingInserts.removeFirst().run();
+        }
+    }
+
+    private void startInsert(StampedChunk stampedChunk, Consumer<Answer> callback) {
+        counters.increment(Counters.Event.COORDINATED_INSERTS);
+        openInsertCount++;
+        boolean settled = views.isSettled();
+        new InsertCoordinator(host.scheduler(), client, views.getView(), stampedChunk, answer -> {
+                    openInsertCount--;
+                    // The node may have been cut off meanwhile, and an unsettled view may lack the nodes that have
+                    // space.
+                    boolean valid = views.canCoordinate(stampedChunk.getKey().getLocation())
+                            && (settled || !(answer instanceof Answer.NetworkFull));
+                    callback.accept(valid ? answer : FetchResult.RETRY_LATER);
+                    startWaitingInserts();
+                })
+                .start();
+    }
+}

@@ -1,0 +1,37 @@
+package org.zinder.zircon.core.placement;
+
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.StorageRange;
+
+/** A ring node with the range that it advertised. {@code arc} is the extent of that range. */
+public record StorageNode(long location, Color color, StorageRange range, Arc arc) {
+    public static StorageNode of(Member member, StorageRange range) {
+        return new StorageNode(
+                member.getLocation(), member.color(), range, range.extent().toArc(member.getLocation()));
+    }
+
+    /** How a range includes a key. */
+    enum Coverage {
+        /** The key is outside the extent. */
+        NONE,
+        /** The node takes no copy, but may still have one. */
+        EXTENT,
+        /** The node takes a copy only if too few nodes of its color have the key in their radius. */
+        FALLBACK_RADIUS,
+        RADIUS
+    }
+
+    Coverage getCoverage(long keyLocation) {
+        if (!arc.contains(keyLocation)) {
+            return Coverage.NONE;
+        }
+        long distance = Locations.getDistance(location, keyLocation);
+        if (distance <= range.radius()) {
+            return Coverage.RADIUS;
+        }
+        return distance <= StorageRange.getFallbackRadius(range.radius()) ? Coverage.FALLBACK_RADIUS : Coverage.EXTENT;
+    }
+}
