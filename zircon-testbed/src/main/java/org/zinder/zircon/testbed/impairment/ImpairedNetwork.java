@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,18 @@ final class ImpairedNetwork implements AutoCloseable {
                 lossRate,
                 burstLength,
                 natKind);
+    }
+
+    static NodeConditions withRoundTrip(NodeConditions conditions, Duration roundTrip) {
+        long addedNanos = roundTrip.toNanos() - NetworkProfile.REFERENCE.getRoundTripNanos(conditions, conditions);
+        return new NodeConditions(
+                0,
+                EXTRA_ROUND_TRIP_NANOS + addedNanos / 2,
+                conditions.uplinkBytesPerSecond(),
+                conditions.downlinkBytesPerSecond(),
+                conditions.lossRate(),
+                conditions.meanLossBurstLength(),
+                conditions.natKind());
     }
 
     /** {@code receiver} gets the messages of all inbound links, on the node's event loop. */

@@ -26,8 +26,8 @@ import org.zinder.zircon.testbed.impairment.ImpairedNetwork.Node;
 
 /**
  * Times messages and documents across chains of relays, with the transport alone. Arguments: the uplink (0 for no
- * impairment) and the downlink in Mbit/s, the
- * loss rate, the mean loss burst length, the duration in seconds, and one of the scenarios.
+ * impairment) and the downlink in Mbit/s, the loss rate, the mean loss burst length, the duration in seconds, one of the
+ * scenarios, and optionally the round trip in milliseconds (100 by default, at least 40).
  */
 final class TransportBenchmark {
     private static final int CHUNK_BYTES = 32_768 + 64;
@@ -82,6 +82,9 @@ final class TransportBenchmark {
                 Double.parseDouble(arguments[2]),
                 Double.parseDouble(arguments[3]),
                 NatKind.NONE);
+        if (arguments.length > 6) {
+            conditions = ImpairedNetwork.withRoundTrip(conditions, Duration.ofMillis(Long.parseLong(arguments[6])));
+        }
         NetworkProfile profile = uplinkMegabits > 0 ? NetworkProfile.REFERENCE : NetworkProfile.LOOPBACK;
         try (ImpairedNetwork network = new ImpairedNetwork(profile, THREAD_COUNT)) {
             new TransportBenchmark(network, conditions, Scenario.valueOf(arguments[5].toUpperCase(Locale.ROOT)))
