@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
             "A node cannot count those of its own color, so about 9 of 12 is a full set. Exits with 3 if a file is lost,"
                     + " and with 75 if counts timed out."
         })
-final class CheckCommand extends ReadCommand {
+final class CheckCommand extends LinkCommand {
     private static final String ROW_FORMAT = "%-11s  %12s  %8s  %9s  %s%n";
 
     private boolean headerPrinted;

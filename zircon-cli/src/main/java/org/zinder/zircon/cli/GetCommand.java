@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
             "Download a file or a directory, and print where it was saved.",
             "Repeat an interrupted command to resume it."
         })
-final class GetCommand extends ReadCommand {
+final class GetCommand extends LinkCommand {
     @Option(
             names = {"-o", "--output"},
             paramLabel = "PATH",

@@ -47,7 +47,7 @@ final class NameCommand {
     }
 
     @Command(name = "resolve", description = "Print the permanent link of a name's newest edition.")
-    static final class Resolve extends ReadCommand {
+    static final class Resolve extends LinkCommand {
         @Override
         ExitCode runTransfer() throws IOException, InterruptedException {
             LinkTarget target = parseTarget();

@@ -11,8 +11,8 @@ import org.zinder.zircon.node.client.ZirconClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Model.PositionalParamSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** {@code zircon open}. */
@@ -21,8 +21,11 @@ import tools.jackson.databind.JsonNode;
             "Open the reader's web page in the browser, at LINK if one is given.",
             "Prints a sign-in address that works once, within 5 minutes. With --invite it runs until Ctrl-C."
         },
-        modelTransformer = OpenCommand.OptionalLink.class)
+        modelTransformer = OpenCommand.NoProgressOption.class)
 final class OpenCommand extends ReadCommand {
+    @Parameters(paramLabel = "[LINK]", arity = "0..*", hideParamSyntax = true, description = LINK_DESCRIPTION)
+    List<String> linkArguments = new ArrayList<>();
+
     @Option(names = "--no-browser", description = "Only print the address.")
     boolean skipsBrowser;
 
@@ -34,11 +37,11 @@ final class OpenCommand extends ReadCommand {
 
     @Override
     ExitCode runTransfer() throws IOException, InterruptedException {
-        if (printsTicket && linkArguments.length == 0) {
+        if (printsTicket && linkArguments.isEmpty()) {
             throw new CommandException(ExitCode.BAD_INPUT, "--player needs a LINK");
         }
         Map<String, String> request =
-                linkArguments.length == 0 ? Map.of() : Map.of("link", formatTarget(parseTarget()));
+                linkArguments.isEmpty() ? Map.of() : Map.of("link", formatTarget(parseTarget(linkArguments)));
         ZirconClient client = connect();
         JsonNode response = client.postJson(printsTicket ? "/v1/tickets" : "/v1/sign-ins", request, JsonNode.class);
         String url = client.getEndpoint()
@@ -84,18 +87,11 @@ final class OpenCommand extends ReadCommand {
         }
     }
 
-    /** Unlike the other read commands, this one works without a link and shows no progress. */
-    static final class OptionalLink implements IModelTransformer {
+    /** Unlike the other read commands, this one shows no progress. */
+    static final class NoProgressOption implements IModelTransformer {
         @Override
         public CommandSpec transform(CommandSpec command) {
-            PositionalParamSpec link = command.positionalParameters().getFirst();
-            return command.remove(link)
-                    .remove(command.findOption("--no-progress"))
-                    .addPositional(link.toBuilder()
-                            .paramLabel("[LINK]")
-                            .arity("0..*")
-                            .required(false)
-                            .build());
+            return command.remove(command.findOption("--no-progress"));
         }
     }
 }

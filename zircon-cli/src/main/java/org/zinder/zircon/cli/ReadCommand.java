@@ -6,6 +6,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.model.Role;
@@ -14,17 +16,14 @@ import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.transfer.TransferException;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** A command that reads a link, through the local node or through one that it starts itself. */
 abstract class ReadCommand extends TransferCommand {
-    @Parameters(
-            paramLabel = "LINK",
-            arity = "1..*",
-            hideParamSyntax = true,
-            description = "zircon://ID, or zircon://ID/PATH inside a directory. '-' reads it from stdin, which keeps it"
-                    + " out of the shell's history and the process list.")
-    String[] linkArguments = {};
+    static final String LINK_DESCRIPTION =
+            "zircon://ID, or zircon://ID/PATH inside a directory. '-' reads it from stdin, which keeps it"
+                    + " out of the shell's history and the process list.";
+
+    private static final Pattern LINK_FEATURE = Pattern.compile("(?i)zircon:|://|\\p{Alnum}{80}");
 
     @Option(
             names = "--invite",
@@ -52,8 +51,13 @@ abstract class ReadCommand extends TransferCommand {
         return new ZirconClient(EmbeddedNode.start(inviteFile, dataDirectory.path));
     }
 
+    /** Also true for a damaged link, so that it gets the error of one and is not taken for a word or a path. */
+    static boolean resemblesLink(String argument) {
+        return LINK_FEATURE.matcher(argument).find();
+    }
+
     /** A link that was wrapped and pasted without quotes arrives as several arguments. */
-    final LinkTarget parseTarget() throws IOException {
+    static LinkTarget parseTarget(List<String> linkArguments) throws IOException {
         String text = String.join(" ", linkArguments);
         return text.equals(STANDARD_STREAM) ? readTarget() : LinkTarget.parse(text);
     }
@@ -63,8 +67,7 @@ abstract class ReadCommand extends TransferCommand {
     }
 
     /** Tries the path exactly as it was given first, so that a correct link costs no additional fetch. */
-    final <T> T readPastedTarget(ZirconClient client, LinkTarget argument, TargetReader<T> reader) throws IOException {
-        LinkTarget pasted = client.resolveLink(argument);
+    final <T> T readPastedTarget(ZirconClient client, LinkTarget pasted, TargetReader<T> reader) throws IOException {
         try {
             return reader.readTarget(pasted);
         } catch (TransferException e) {

@@ -89,8 +89,12 @@ public final class ZirconCommand {
         SequencedMap<String, Class<?>> subcommands = new LinkedHashMap<>();
         // Reading and publishing.
         subcommands.put("open", OpenCommand.class);
+        subcommands.put("ls", ListCommand.class);
+        subcommands.put("search", SearchCommand.class);
         subcommands.put("get", GetCommand.class);
         subcommands.put("put", PutCommand.class);
+        subcommands.put("add", AddCommand.class);
+        subcommands.put("remove", RemoveCommand.class);
         subcommands.put("check", CheckCommand.class);
         subcommands.put("name", NameCommand.class);
 

@@ -120,6 +120,46 @@ class TransferCommandsTest {
     }
 
     @Test
+    void collectionIsExtendedUnderANameAndSearchedWithOnlyAnInvite() throws Exception {
+        String publisher = "--data-dir=" + publisherDirectory;
+        String reader = "--data-dir=" + readerDirectory;
+        Files.writeString(
+                Files.createDirectories(directory.resolve("books/old")).resolve("1.pdf"), "one");
+        Files.writeString(directory.resolve("books/2.pdf"), "two");
+        Files.writeString(directory.resolve("catalog.csv"), "path,title,year\nold/1.pdf,Łódź,1901\n");
+        String name = runProcess("", "name", "create", "key").getOutput();
+        runProcess("", "put", "books", "--name-key=key", "--catalog=catalog.csv", publisher)
+                .getOutput();
+        String film =
+                runProcess("film", "put", "-", "--name=film.mp4", publisher).getOutput();
+        runProcess("", "add", film, "catalog.csv", "--into=new", "--name-key=key", publisher)
+                .getOutput();
+        runProcess("", "remove", "2.pdf", "--name-key=key", publisher).getOutput();
+        assertThat(runProcess("", "put", "books", "--name-key=key", "--dry-run", publisher)
+                        .getOutput()
+                        .lines())
+                .containsExactly("added\t2.pdf", "removed\tnew/catalog.csv", "removed\tnew/film.mp4");
+        assertThat(runProcess("", "ls", name, reader).getOutput().lines()).containsExactly("new/", "old/");
+        String match = runProcess("", "search", name + "/new", "FILM", "--links", reader)
+                .getOutput();
+        assertThat(runProcess("", "get", match, "-o", "-", reader).getOutput()).isEqualTo("film");
+        String invite = runProcess(
+                        "",
+                        "network",
+                        "invite",
+                        clusterDirectory.resolve("network").toString(),
+                        "--role=reader",
+                        "--home",
+                        name)
+                .getOutput();
+        assertThat(runProcess("", "search", "lodz", "--invite", invite).getOutput())
+                .isEqualTo("old/1.pdf\tŁódź; 1901");
+        assertFailure(3, "no file has all of these words", "search", name, "absent");
+        assertFailure(2, "damaged", "search", name.substring(0, 100), "film");
+        assertFailure(2, "no home link", "ls");
+    }
+
+    @Test
     void standardStreamsCarryTheContentAndAWrappedLink() throws Exception {
         String link = runProcess("text\0\n", "put", "-", "--data-dir", publisherDirectory)
                 .getOutput();

@@ -41,6 +41,12 @@ public final class EntryPaths {
         return Arrays.compareUnsigned(left.getBytes(UTF_8), right.getBytes(UTF_8));
     }
 
+    /** The child of {@code prefix} that is or contains {@code path}. That of a subdirectory ends in a slash. */
+    public static String getChildPath(String prefix, String path) {
+        int slashIndex = path.indexOf('/', prefix.length());
+        return slashIndex < 0 ? path : path.substring(0, slashIndex + 1);
+    }
+
     /** The prefix that all entries below {@code directoryPath} share. */
     public static String toPrefix(String directoryPath) {
         return directoryPath.isEmpty() || directoryPath.endsWith("/") ? directoryPath : directoryPath + "/";

@@ -1,7 +1,18 @@
 package org.zinder.zircon.core.file;
 
-/** A file's path, and the range of a link's content that holds its bytes. */
-public record FileEntry(String path, long offset, long sizeBytes) {
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file's path, and the range of a link's content that holds its bytes.
+ *
+ * @param source the link that has the bytes, or null if that is the link which lists the entry
+ */
+public record FileEntry(
+        String path, long offset, long sizeBytes, @Nullable FileLink source) {
+    public FileEntry(String path, long offset, long sizeBytes) {
+        this(path, offset, sizeBytes, null);
+    }
+
     public String getName() {
         return path.substring(path.lastIndexOf('/') + 1);
     }

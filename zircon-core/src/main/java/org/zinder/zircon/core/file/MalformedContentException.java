@@ -8,7 +8,7 @@ public final class MalformedContentException extends RuntimeException {
         super(message);
     }
 
-    static void require(boolean condition, String message) {
+    public static void require(boolean condition, String message) {
         if (!condition) {
             throw new MalformedContentException(message);
         }

@@ -5,14 +5,19 @@ import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.transfer.TransferException;
@@ -102,7 +107,38 @@ final class ApiRequest {
         return JsonMapper.shared().readTree(bytes);
     }
 
-    private @Nullable String findHeader(String name) {
+    /** Empty for status 404. */
+    Optional<JsonNode> receiveJsonIfFound() throws IOException {
+        try {
+            return Optional.of(receiveJson());
+        } catch (TransferException e) {
+            if (e.getReason() == Reason.NOT_FOUND) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    /** Reports each line of a chunked response. The node aborts one if the network fails after its start. */
+    void receiveLines(Consumer<String> onLine) throws IOException {
+        try (BufferedReader lines = new BufferedReader(new InputStreamReader(receiveBody(), UTF_8))) {
+            for (String line; (line = readLine(lines)) != null; ) {
+                onLine.accept(line);
+            }
+        }
+    }
+
+    private static @Nullable String readLine(BufferedReader lines) throws TransferException {
+        try {
+            return lines.readLine();
+        } catch (IOException e) {
+            throw new TransferException(
+                    Reason.RETRY_LATER, "the node aborted the response, so the result is incomplete");
+        }
+    }
+
+    @Nullable
+    String findHeader(String name) {
         return connection.getHeaderField(name);
     }
 

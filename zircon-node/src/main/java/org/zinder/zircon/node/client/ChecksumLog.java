@@ -25,8 +25,8 @@ final class ChecksumLog {
 
     private final FileChannel channel;
     private final OutputStream records;
-    private final String downloadId;
     private final MessageDigest blockDigest = Sha256.createDigest();
+    private String downloadId;
     private long blockOffset;
     private int blockBytes;
 
@@ -35,6 +35,11 @@ final class ChecksumLog {
         this.channel = channel;
         this.downloadId = downloadId;
         records = FileErrors.wrapOutput(path, Channels.newOutputStream(channel));
+    }
+
+    /** Must precede verifying and logging. */
+    void setDownloadId(String downloadId) {
+        this.downloadId = downloadId;
     }
 
     /** Returns the length of the prefix of {@code content} that matches the log, and truncates the log to it. */

@@ -1,5 +1,7 @@
 package org.zinder.zircon.node.client;
 
+import static org.zinder.zircon.core.file.MalformedContentException.require;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,7 +13,9 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.DirectoryIndex;
+import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.transfer.BlockInputStream;
 import org.zinder.zircon.node.transfer.TransferException;
@@ -35,6 +39,19 @@ final class DirectoryExtractor {
         DirectoryIndex index = DirectoryIndex.decodeTable(stream.readBytes(tableBytes));
         index.verifySize(stream.getContent().sizeBytes());
         readEntries(index);
+    }
+
+    /** For a directory of a collection, whose {@code stream} has the files of {@code target} and no listing. */
+    DirectoryExtractor(ResumingStream stream, DirectoryClient directories, LinkTarget target) throws IOException {
+        this.stream = stream;
+        prefix = EntryPaths.toPrefix(target.path());
+        directories.listEntries(
+                target,
+                entry -> entries.add(new FileEntry(
+                        entry.getPath(), getSizeBytes(), entry.file().sizeBytes())));
+        require(
+                getSizeBytes() == stream.getContent().sizeBytes(),
+                "the files of a directory do not match its total size");
     }
 
     private void readEntries(DirectoryIndex index) throws IOException {

@@ -53,9 +53,14 @@ public final class Downloader {
         FileErrors.requireNoDanglingLink(output);
         LinkTarget target = client.resolveLink(requested);
         boolean usesPublishedName = Files.isDirectory(output);
-        try (StagingDirectory staging = new StagingDirectory(getParent(output), target)) {
+        try (StagingDirectory staging = new StagingDirectory(getParent(output), requested)) {
             if (!usesPublishedName && !staging.supportsName(String.valueOf(output.getFileName()))) {
                 throw new IllegalArgumentException(output + ": the file system cannot hold this name");
+            }
+            // A name may lead to other bytes than before, so its checksums are bound to the content's entity tag.
+            boolean isName = requested.link().isName();
+            if (isName && Files.isRegularFile(staging.getContentPath())) {
+                staging.getChecksumLog().setDownloadId(client.getEntityTag(target));
             }
             long verifiedBytes = verifyPartialFile(staging);
             // The last byte is requested again because a range that starts at the end of the file is invalid.
@@ -65,6 +70,9 @@ public final class Downloader {
                     ? ChunkCipher.BLOCK_BYTES
                     : ZirconClient.TO_END;
             try (ResumingStream stream = new ResumingStream(client, target, offset, length)) {
+                if (isName) {
+                    staging.getChecksumLog().setDownloadId(stream.getContent().entityTag());
+                }
                 boolean isDirectory = stream.getContent().kind() == ContentKind.DIRECTORY;
                 List<SubstituteName> substitutes = new ArrayList<>();
                 Path path =
@@ -72,8 +80,7 @@ public final class Downloader {
                 boolean mayReplace = !usesPublishedName && !isDirectory;
                 requireAbsent(path, mayReplace);
                 Result result = isDirectory
-                        ? new DirectoryExtractor(stream, EntryPaths.toPrefix(target.path()))
-                                .extractMissing(staging, path, listener)
+                        ? readListing(stream, target).extractMissing(staging, path, listener)
                         : saveFile(stream, staging, verifiedBytes, path);
                 substitutes.addAll(result.substitutes());
                 staging.syncContent();
@@ -88,6 +95,12 @@ public final class Downloader {
     /** The directory that holds an unfinished {@link #download(LinkTarget, Path)} with these arguments, if one exists. */
     public static Optional<Path> findPartialDownload(LinkTarget target, Path output) {
         return Optional.of(StagingDirectory.getPath(getParent(output), target)).filter(Files::exists);
+    }
+
+    private DirectoryExtractor readListing(ResumingStream stream, LinkTarget target) throws IOException {
+        return stream.getContent().isCollection()
+                ? new DirectoryExtractor(stream, new DirectoryClient(client), target)
+                : new DirectoryExtractor(stream, EntryPaths.toPrefix(target.path()));
     }
 
     private static Path getParent(Path output) {

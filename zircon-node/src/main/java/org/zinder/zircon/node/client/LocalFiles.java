@@ -70,7 +70,7 @@ public final class LocalFiles {
     }
 
     /** A file name that identifies {@code parts} without revealing them. */
-    static String computeHashName(String... parts) {
+    public static String computeHashName(String... parts) {
         byte[] digest = Sha256.computeDigest(String.join("\0", parts).getBytes(UTF_8));
         return HexFormat.of().formatHex(digest, 0, HASH_NAME_BYTES);
     }

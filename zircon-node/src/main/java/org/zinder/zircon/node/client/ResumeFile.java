@@ -16,9 +16,9 @@ final class ResumeFile {
     private final Path path;
 
     /** The name depends on the node's API token, because chunks that are saved in one network are not in another. */
-    ResumeFile(Path directory, ApiEndpoint endpoint, Path source) {
+    ResumeFile(Path directory, ApiEndpoint endpoint, String resumeId) {
         this.directory = directory;
-        path = directory.resolve(LocalFiles.computeHashName(endpoint.token(), source.toString()));
+        path = directory.resolve(LocalFiles.computeHashName(endpoint.token(), resumeId));
     }
 
     @Nullable

@@ -38,7 +38,12 @@ public final class Uploader {
 
     /** Publishes {@code source}. It retries as long as each attempt saves more chunks. */
     public FileLink upload(LocalSource source) throws IOException {
-        ResumeFile resumeFile = new ResumeFile(stateDirectory, client.getEndpoint(), source.getRoot());
+        return upload(source.toUploadSource());
+    }
+
+    /** As {@link #upload(LocalSource)}, for any content that can be read again. */
+    public FileLink upload(UploadSource source) throws IOException {
+        ResumeFile resumeFile = new ResumeFile(stateDirectory, client.getEndpoint(), source.resumeId());
         while (true) {
             Attempt attempt = new Attempt(source, resumeFile);
             try {
@@ -55,27 +60,32 @@ public final class Uploader {
         }
     }
 
+    /** Deletes the resume token of an unfinished upload, if it has one. */
+    public void abandonUpload(String resumeId) {
+        new ResumeFile(stateDirectory, client.getEndpoint(), resumeId).deleteIfPossible();
+    }
+
     private final class Attempt {
-        private final LocalSource source;
+        private final UploadSource source;
         private final ResumeFile resumeFile;
         private final long totalBytes;
         private final @Nullable String initialToken;
         private volatile @Nullable String storedToken;
         private volatile boolean advanced;
 
-        Attempt(LocalSource source, ResumeFile resumeFile) throws IOException {
+        Attempt(UploadSource source, ResumeFile resumeFile) throws IOException {
             this.source = source;
             this.resumeFile = resumeFile;
-            totalBytes = source.getContentSizeBytes();
+            totalBytes = source.sizeBytes();
             initialToken = resumeFile.readToken();
             storedToken = initialToken;
         }
 
         FileLink publish() throws IOException {
-            try (InputStream content = source.openContent();
+            try (InputStream content = source.opener().openContent();
                     UploadMonitor monitor = new UploadMonitor(client, this::recordProgress)) {
                 return client.publish(
-                        source.getMetadata(), monitor.limitToUpload(content), monitor.getUploadId(), initialToken);
+                        source.metadata(), monitor.limitToUpload(content), monitor.getUploadId(), initialToken);
             } catch (IllegalArgumentException e) {
                 // The node refused the request, perhaps for a damaged token, which must not block the next upload.
                 resumeFile.delete();

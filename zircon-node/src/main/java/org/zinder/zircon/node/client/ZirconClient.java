@@ -2,14 +2,14 @@ package org.zinder.zircon.node.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -148,24 +148,18 @@ public final class ZirconClient {
 
     /** The progress of the upload, or empty if it has not started or has ended. */
     public Optional<UploadProgress> getUploadProgress(String uploadId) throws IOException {
-        try {
-            JsonNode json =
-                    createGet("/v1/uploads/" + encodeComponent(uploadId)).receiveJson();
-            return Optional.of(new UploadProgress(
-                    json.path("savedBytes").asLong(), json.path("resumeToken").asString()));
-        } catch (TransferException e) {
-            if (e.getReason() == TransferException.Reason.NOT_FOUND) {
-                return Optional.empty();
-            }
-            throw e;
-        }
+        return createGet("/v1/uploads/" + encodeComponent(uploadId))
+                .receiveJsonIfFound()
+                .map(json -> new UploadProgress(
+                        json.path("savedBytes").asLong(),
+                        json.path("resumeToken").asString()));
     }
 
     public RemoteContent open(LinkTarget target) throws IOException {
         return open(target, 0, TO_END);
     }
 
-    /** Opens a range. If {@code target} is a directory or a subdirectory, the content is the whole packed directory. */
+    /** Opens a range. If {@code target} is a directory or a subdirectory, the content is the whole packed directory, or in a collection the files below {@code target}. */
     public RemoteContent open(LinkTarget target, long offset, long length) throws IOException {
         if (offset < 0 || (length <= 0 && length != TO_END)) {
             throw new IllegalArgumentException("invalid range: offset " + offset + ", length " + length);
@@ -182,7 +176,16 @@ public final class ZirconClient {
                 request.getHeader("Zircon-Kind").equals("directory") ? ContentKind.DIRECTORY : ContentKind.FILE,
                 URLDecoder.decode(request.getHeader("Zircon-Name"), UTF_8),
                 Long.parseLong(size.substring(size.indexOf('/') + 1)),
-                body);
+                body,
+                "2".equals(request.findHeader("Zircon-Directory-Version")),
+                request.getHeader("ETag"));
+    }
+
+    /** The {@link RemoteContent#entityTag} of {@code target}, without fetching its content. */
+    String getEntityTag(LinkTarget target) throws IOException {
+        ApiRequest request = new ApiRequest(endpoint, "HEAD", "/v1/files/" + encodeTarget(target) + "?raw=true");
+        request.receiveBody().close();
+        return request.getHeader("ETag");
     }
 
     /** The entry that a pasted path stands for, as {@code docs/formats/files.md} describes. */
@@ -193,24 +196,19 @@ public final class ZirconClient {
 
     /** Counts the replicas of every chunk, and reports each file to {@code onFile} in the order of their paths. */
     public HealthSummary check(LinkTarget target, Consumer<FileHealth> onFile) throws IOException {
-        InputStream body = createGet("/v1/checks/" + encodeTarget(target)).receiveBody();
-        try (BufferedReader lines = new BufferedReader(new InputStreamReader(body, UTF_8))) {
-            for (String line = readCheckLine(lines); ; line = readCheckLine(lines)) {
-                JsonNode json = JsonMapper.shared().readTree(line);
-                if (json.has("summary")) {
-                    return JsonMapper.shared().treeToValue(json.path("summary"), HealthSummary.class);
-                }
+        List<HealthSummary> summaries = new ArrayList<>();
+        createGet("/v1/checks/" + encodeTarget(target)).receiveLines(line -> {
+            JsonNode json = JsonMapper.shared().readTree(line);
+            if (json.has("summary")) {
+                summaries.add(JsonMapper.shared().treeToValue(json.path("summary"), HealthSummary.class));
+            } else {
                 onFile.accept(JsonMapper.shared().treeToValue(json.path("file"), FileHealth.class));
             }
-        }
-    }
-
-    private static String readCheckLine(BufferedReader lines) throws IOException {
-        try {
-            return Optional.ofNullable(lines.readLine()).orElseThrow(IOException::new);
-        } catch (IOException e) {
-            throw new TransferException(TransferException.Reason.RETRY_LATER, "the node aborted the check");
-        }
+        });
+        return summaries.stream()
+                .findFirst()
+                .orElseThrow(() ->
+                        new TransferException(TransferException.Reason.RETRY_LATER, "the node aborted the check"));
     }
 
     private Edition postEdition(Map<String, String> fields) throws IOException {
@@ -223,16 +221,16 @@ public final class ZirconClient {
                 FileLink.parse(json.path("editionLink").asString()));
     }
 
-    private ApiRequest createGet(String pathAndQuery) throws IOException {
+    ApiRequest createGet(String pathAndQuery) throws IOException {
         return new ApiRequest(endpoint, "GET", pathAndQuery);
     }
 
-    private static String encodeTarget(LinkTarget target) {
+    static String encodeTarget(LinkTarget target) {
         String path = encodeComponent(target.path()).replace("%2F", "/");
         return path.isEmpty() ? target.link().getId() : target.link().getId() + "/" + path;
     }
 
-    private static String encodeComponent(String text) {
+    static String encodeComponent(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 }

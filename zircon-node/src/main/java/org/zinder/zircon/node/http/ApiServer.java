@@ -13,8 +13,10 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.node.http.server.HttpListener;
+import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
 import org.zinder.zircon.node.transfer.FileService;
 
@@ -83,6 +85,11 @@ public final class ApiServer implements AutoCloseable {
         router.addPrefixRoute(GET, "/v1/names/", Access.READ, guard.wrapPrefixHandler(names::resolveName));
         router.addRoute(POST, "/v1/editions", Access.FULL, guard.wrapHandler(names::publishEdition));
 
+        var collections = new CollectionEndpoints(service);
+        router.addPrefixRoute(GET, "/v1/listings/", Access.READ, guard.wrapPrefixHandler(collections::listChildren));
+        router.addPrefixRoute(GET, "/v1/searches/", Access.READ, guard.wrapPrefixHandler(collections::searchFiles));
+        router.addPrefixRoute(GET, "/v1/entries/", Access.READ, guard.wrapPrefixHandler(collections::listEntries));
+        router.addPrefixRoute(GET, "/v1/roots/", Access.READ, guard.wrapPrefixHandler(collections::getRoot));
         var tickets = new TicketEndpoints(service);
         router.addRoute(POST, "/v1/tickets", Access.READ, guard.wrapHandler(tickets::createTicket));
         router.addPrefixRoute(GET, "/v1/tickets/", Access.READ, tickets::getProgress);
@@ -109,6 +116,14 @@ public final class ApiServer implements AutoCloseable {
         var bulletins = new BulletinEndpoints(newestBulletin, announcer);
         router.addRoute(GET, "/v1/bulletin", Access.FULL, bulletins::getBulletin);
         router.addRoute(PUT, "/v1/bulletin", Access.FULL, bulletins::putBulletin);
+    }
+
+    /** Adds {@code GET /v1/home}, which gives the home link of the node's invite. */
+    public void addHomeRoute(Supplier<Optional<FileLink>> homeLink) {
+        router.addRoute(GET, "/v1/home", Access.READ, exchange -> {
+            FileLink link = homeLink.get().orElseThrow(() -> Problem.notFound("the invite has no home link"));
+            exchange.sendJson(OK, new FileEndpoints.LinkResponse(link.toUri()));
+        });
     }
 
     /** The bound address. */

@@ -12,7 +12,7 @@ import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.util.HexFormat;
 import java.util.function.Consumer;
-import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.http.server.Exchange;
@@ -36,12 +36,16 @@ final class FileResponse {
         this.publication = publication;
         this.resource = resource;
         this.onBytesSent = onBytesSent;
-        this.entityTag = computeEntityTag(resource.target());
+        this.entityTag = computeEntityTag(resource);
         this.sizeBytes = resource.content().sizeBytes();
     }
 
     void send() throws IOException {
         HttpHeaders headers = createHeaders();
+        if (resource.directory()) {
+            headers.set(
+                    "zircon-directory-version", publication.findCollectionRoot().isPresent() ? 2 : 1);
+        }
         String ifMatch = exchange.getHeader(HttpHeaderNames.IF_MATCH);
         // If-Match compares strongly, so a weak tag never matches (RFC 9110, section 13.1.1).
         if (ifMatch != null && !matchesEntityTag(ifMatch.replace("W/" + entityTag, ""))) {
@@ -116,9 +120,15 @@ final class FileResponse {
                 .set("zircon-name", encodedName);
     }
 
-    /** Content is immutable, so the target identifies it. The hash keeps the link out of a client's download records. */
-    private static String computeEntityTag(LinkTarget target) {
-        byte[] digest = Sha256.computeDigest((target.link().getId() + "/" + target.path()).getBytes(UTF_8));
+    /**
+     * Content is immutable, so its location identifies it, and a file of a collection keeps its tag in later editions. The hash keeps the link out of a client's download records.
+     */
+    private static String computeEntityTag(Resource resource) {
+        FileEntry file = resource.content();
+        String location = file.source() == null
+                ? resource.target().link().getId() + "/" + resource.target().path()
+                : file.source().getId() + " " + file.offset() + " " + file.sizeBytes();
+        byte[] digest = Sha256.computeDigest(location.getBytes(UTF_8));
         return '"' + HexFormat.of().formatHex(digest, 0, ENTITY_TAG_BYTES) + '"';
     }
 }

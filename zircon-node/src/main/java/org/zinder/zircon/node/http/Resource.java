@@ -14,7 +14,7 @@ import org.zinder.zircon.node.transfer.Publication;
  * The file or directory that a link and a path name.
  *
  * @param target has the empty path for a link to a single file
- * @param content the file's bytes, or for any directory the packed form of the whole collection
+ * @param content the file's bytes, or see {@link Publication#findDirectoryContent}
  */
 record Resource(LinkTarget target, boolean directory, String name, String mediaType, FileEntry content) {
     /** Parses the {@code {id}[/path]} of a URL, whose path is literal after percent-decoding. */
@@ -42,10 +42,10 @@ record Resource(LinkTarget target, boolean directory, String name, String mediaT
         if (file.isPresent()) {
             return new Resource(target, false, file.get().getName(), file.get().getMediaType(), file.get());
         }
-        if (publication.containsDirectory(target.path())) {
-            return new Resource(target, true, metadata.name(), metadata.mediaType(), publication.getContent());
-        }
-        throw Problem.notFound("the link contains no such path");
+        FileEntry content = publication
+                .findDirectoryContent(target.path())
+                .orElseThrow(() -> Problem.notFound("the link contains no such path"));
+        return new Resource(target, true, metadata.name(), metadata.mediaType(), content);
     }
 
     /** Omits the name, so that no log line can contain it. */

@@ -88,6 +88,7 @@ public final class ZirconNode implements AutoCloseable {
         apiServer.addBulletinRoutes(
                 () -> loop.callAndWait(() -> Optional.ofNullable(protocol.findSignedBulletin())),
                 bulletin -> loop.runAndWait(() -> protocol.announceBulletin(bulletin)));
+        apiServer.addHomeRoute(invite::findHomeLink);
         apiEndpoint = files.endpointPublisher().apply(apiServer.getAddress());
     }
 

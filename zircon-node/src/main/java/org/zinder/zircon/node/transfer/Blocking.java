@@ -7,8 +7,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.Lock;
 
 /** Translates the exceptions of blocking calls into those of streams. */
-final class Blocking {
-    interface Call<T> {
+public final class Blocking {
+    public interface Call<T> {
         T run() throws InterruptedException, ExecutionException;
     }
 
@@ -21,7 +21,7 @@ final class Blocking {
         });
     }
 
-    static <T> T await(Call<T> call) throws IOException {
+    public static <T> T await(Call<T> call) throws IOException {
         try {
             return call.run();
         } catch (InterruptedException e) {

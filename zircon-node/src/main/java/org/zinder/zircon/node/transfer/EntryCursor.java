@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.core.table.Cursor;
 
-/** Iterates over the entries of a directory that start with a prefix. It fetches only pages that can hold them. */
-final class EntryCursor {
-    /** The batch size doubles up to this, so a lookup reads one page and a long listing needs few round trips. */
+/** Iterates over the entries of a packed directory that start with a prefix, and fetches only their pages. */
+final class EntryCursor implements Cursor<FileEntry> {
+    /** The batch size grows eightfold up to this, so a lookup reads one page and a long listing needs few round trips. */
     private static final int MAX_BATCH_PAGE_COUNT = 64;
 
     private final SharedContent content;
@@ -25,18 +26,17 @@ final class EntryCursor {
     private int batchPageCount;
 
     /** Starts at the first entry that is not before {@code startPath}. */
-    EntryCursor(SharedContent content, String prefix, String startPath, int firstBatchPageCount) throws IOException {
-        this.content = content;
+    EntryCursor(PackedDirectory directory, String prefix, String startPath, int firstBatchPageCount) {
+        content = directory.content();
         this.prefix = prefix;
         this.startPath = EntryPaths.compare(prefix, startPath) > 0 ? prefix : startPath;
-        index = content.getDirectoryIndex();
+        index = directory.index();
         pageIndex = index.findPageIndex(this.startPath);
         batchPageCount = Math.clamp(firstBatchPageCount, 1, MAX_BATCH_PAGE_COUNT);
     }
 
-    /** The next entry, or null at the end. */
-    @Nullable
-    FileEntry readEntry() throws IOException {
+    @Override
+    public @Nullable FileEntry readNext() throws IOException {
         while (entries.hasNext() || readPage()) {
             FileEntry entry = entries.next();
             if (EntryPaths.compare(entry.path(), startPath) >= 0) {
@@ -54,7 +54,7 @@ final class EntryCursor {
             }
             long offset = index.getPages().get(pageIndex).offset();
             batch = new ByteArrayInputStream(content.readRange(offset, index.getLength(pageIndex, pageCount)));
-            batchPageCount = Math.min(2 * batchPageCount, MAX_BATCH_PAGE_COUNT);
+            batchPageCount = Math.min(8 * batchPageCount, MAX_BATCH_PAGE_COUNT);
         }
         byte[] page = batch.readNBytes(index.getPages().get(pageIndex).length());
         entries = index.decodePage(pageIndex++, page).iterator();

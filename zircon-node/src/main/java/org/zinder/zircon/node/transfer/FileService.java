@@ -73,7 +73,8 @@ public final class FileService {
         try (ChunkNetwork.Session session = network.openSession();
                 InsertWindow window = new InsertWindow(session, budget)) {
             boolean isDirectory = metadata.kind() == ContentKind.DIRECTORY;
-            return upload.publish(metadata, isDirectory ? new ValidatedDirectoryStream(content) : content, window);
+            return upload.publish(
+                    metadata, isDirectory ? ValidatedDirectoryStream.wrapContent(content) : content, window);
         } finally {
             if (uploadId != null) {
                 uploads.remove(uploadId);

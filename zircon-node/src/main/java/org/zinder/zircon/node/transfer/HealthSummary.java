@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.transfer;
 
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The replica health of all chunks that were checked: root, index, listing, data and parity.
@@ -13,4 +14,16 @@ public record HealthSummary(
         long fileCount,
         long chunkCount,
         SortedMap<Integer, Long> chunkCountByReplicaCount,
-        long unknownChunkCount) {}
+        long unknownChunkCount) {
+    HealthSummary combine(HealthSummary other) {
+        SortedMap<Integer, Long> histogram = new TreeMap<>(chunkCountByReplicaCount);
+        other.chunkCountByReplicaCount.forEach(
+                (replicaCount, count) -> histogram.merge(replicaCount, count, Long::sum));
+        return new HealthSummary(
+                state.combine(other.state),
+                fileCount + other.fileCount,
+                chunkCount + other.chunkCount,
+                histogram,
+                unknownChunkCount + other.unknownChunkCount);
+    }
+}

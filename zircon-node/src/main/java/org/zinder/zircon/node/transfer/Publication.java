@@ -2,28 +2,29 @@ package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.zinder.zircon.core.collection.CollectionEntry;
+import org.zinder.zircon.core.collection.CollectionRoot;
+import org.zinder.zircon.core.collection.Description;
+import org.zinder.zircon.core.collection.ListingItem;
+import org.zinder.zircon.core.collection.SearchQuery;
 import org.zinder.zircon.core.file.ContentKind;
-import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Manifest;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.table.Cursor;
 
 /**
  * An open link. Methods block, and throw {@link TransferException} for a network failure or {@link
  * org.zinder.zircon.core.file.MalformedContentException} for invalid content. Close all streams before closing this.
  */
 public final class Publication implements AutoCloseable {
-    /** A page holds about this many entries with paths of typical length. */
-    private static final int TYPICAL_ENTRIES_PER_PAGE = 200;
-
     private final SharedContent content;
     private final Manifest manifest;
     private final Runnable onClose;
@@ -48,72 +49,126 @@ public final class Publication implements AutoCloseable {
         return manifest.getLayout().sizeBytes();
     }
 
-    /** The whole content. For a directory that is its packed form: the listing, then all files. */
+    /** The whole content. For a directory that is its packed form, and for a collection its root. */
     public FileEntry getContent() {
         return new FileEntry(getMetadata().name(), 0, getSizeBytes());
     }
 
     /** The file at {@code path}. A link to a single file has only the empty path and its own name. */
     public Optional<FileEntry> findFile(String path) throws IOException {
-        if (!isDirectory()) {
-            return path.isEmpty() || path.equals(getMetadata().name()) ? Optional.of(getContent()) : Optional.empty();
-        }
-        if (!EntryPaths.isValid(path) || path.endsWith("/")) {
-            return Optional.empty();
-        }
-        return Optional.ofNullable(new EntryCursor(content, path, path, 1).readEntry())
-                .filter(entry -> entry.path().equals(path));
+        return findEntry(path).map(CollectionEntry::file);
     }
 
     /** Whether {@code path} is a subdirectory, or the empty path of a directory link. */
     public boolean containsDirectory(String path) throws IOException {
         return isDirectory()
                 && (path.isEmpty()
-                        || !listEntries(EntryPaths.toPrefix(path), "", 1).isEmpty());
+                        || (EntryPaths.isValid(path)
+                                && content.getDirectory().containsDirectory(EntryPaths.toPrefix(path))));
+    }
+
+    /**
+     * What {@link #openRange} streams for the directory at {@code path}. In a collection that is the files below it, in
+     * path order. In a packed directory it is the whole content.
+     */
+    public Optional<FileEntry> findDirectoryContent(String path) throws IOException {
+        if (!containsDirectory(path)) {
+            return Optional.empty();
+        }
+        Optional<OpenCollection> collection = findCollection();
+        return collection.isPresent()
+                ? collection
+                        .get()
+                        .getReader()
+                        .findTotals(EntryPaths.toPrefix(path))
+                        .map(totals -> new FileEntry(path + "/", 0, totals.sizeBytes()))
+                : Optional.of(getContent());
+    }
+
+    /** Empty unless the link is an edition of a collection. */
+    public Optional<CollectionRoot> findCollectionRoot() throws IOException {
+        return findCollection().map(collection -> collection.getReader().root());
     }
 
     /** Up to {@code limit} entries, in order, whose full paths start with {@code prefix} and follow {@code afterPath}. */
     public List<FileEntry> listEntries(String prefix, String afterPath, int limit) throws IOException {
-        List<FileEntry> entries = new ArrayList<>();
-        if (!isDirectory()) {
-            return entries;
-        }
-        EntryCursor cursor = new EntryCursor(content, prefix, afterPath + '\0', 1 + limit / TYPICAL_ENTRIES_PER_PAGE);
-        for (FileEntry entry; entries.size() < limit && (entry = cursor.readEntry()) != null; ) {
-            entries.add(entry);
-        }
-        return entries;
+        return scanEntries(prefix, afterPath + '\0').readUpTo(limit);
     }
 
     /** Streams all entries whose full paths start with {@code prefix}, in order and in bounded memory. */
     public void forEachEntry(String prefix, Consumer<FileEntry> action) throws IOException {
-        if (isDirectory()) {
-            EntryCursor cursor = new EntryCursor(content, prefix, "", Integer.MAX_VALUE);
-            for (FileEntry entry = cursor.readEntry(); entry != null; entry = cursor.readEntry()) {
-                action.accept(entry);
+        scanEntries(prefix, "").forEach(action);
+    }
+
+    /** The files and subdirectories directly in the directory at {@code path}, or the one file at {@code path}. */
+    public Cursor<ListingItem> listChildren(String path) throws IOException {
+        // Children prove that the directory exists, so the common case needs no lookup before them.
+        if (isDirectory() && (path.isEmpty() || EntryPaths.isValid(path))) {
+            Cursor<ListingItem> children = content.getDirectory().listChildren(EntryPaths.toPrefix(path));
+            if (children.readNext() instanceof ListingItem first) {
+                return Cursor.of(List.of(first)).concat(children);
             }
+        }
+        return Cursor.of(
+                requirePath(path).map(CollectionEntry::toListingItem).stream().toList());
+    }
+
+    /** The file at {@code path}, or all entries below it, each with the link that holds its bytes. */
+    public Cursor<CollectionEntry> listSources(String path) throws IOException {
+        Optional<CollectionEntry> file = requirePath(path);
+        Cursor<CollectionEntry> entries = file.isPresent()
+                ? Cursor.of(List.of(file.get()))
+                : content.getDirectory().listEntries(EntryPaths.toPrefix(path), "");
+        return entries.map(entry ->
+                entry.lacksSource() ? entry.withSource(getLink(), entry.file().offset()) : entry);
+    }
+
+    /** Reports up to {@code limit} files that match {@code query}. */
+    public void searchFiles(SearchQuery query, int limit, Consumer<ListingItem> onMatch) throws IOException {
+        if (!isDirectory()) {
+            throw new IllegalArgumentException("the link names a file, and only a directory can be searched");
+        }
+        AtomicBoolean hasMatch = new AtomicBoolean();
+        content.getDirectory().searchFiles(query, limit, onMatch.andThen(_ -> hasMatch.set(true)));
+        if (!hasMatch.get() && !containsDirectory(query.getDirectoryPrefix())) {
+            throw new TransferException(TransferException.Reason.NOT_FOUND, "the link contains no such directory");
         }
     }
 
-    /** Streams {@code length} bytes from {@code offset} of {@code file}. The stream belongs to one thread. */
+    /** Streams {@code length} bytes from {@code offset} of {@code file}. The stream belongs to one thread at a time. */
     public InputStream openRange(FileEntry file, long offset, long length) throws IOException {
         Objects.checkFromIndexSize(offset, length, file.sizeBytes());
+        if (length == 0) {
+            return InputStream.nullInputStream();
+        }
+        if (file.source() != null) {
+            return findCollection().orElseThrow().openRange(file.source(), file.offset() + offset, length);
+        }
+        if (file.path().endsWith("/")) {
+            return new ConcatenatedFiles(
+                    findCollection().orElseThrow(), file.path().equals("/") ? "" : file.path(), offset, length);
+        }
         Objects.checkFromIndexSize(file.offset(), file.sizeBytes(), getSizeBytes());
         return content.openRange(file.offset() + offset, length);
     }
 
-    /** Counts the replicas of the file at {@code path}, or of each file below it, and of the manifest. */
+    /** Counts the replicas of the file at {@code path}, or of each file below it, and of the manifest and listing. */
     public HealthSummary check(String path, Consumer<FileHealth> onFile) throws IOException {
-        Optional<FileEntry> file = findFile(path);
-        if (file.isEmpty() && !containsDirectory(path)) {
-            throw new TransferException(TransferException.Reason.NOT_FOUND, "the link contains no such path");
+        Optional<FileEntry> file = requirePath(path).map(CollectionEntry::file);
+        Cursor<FileEntry> files = file.isPresent()
+                ? Cursor.of(List.of(file.get()))
+                : scanEntries(EntryPaths.toPrefix(path), "").filter(entry -> !entry.isEmptyDirectory());
+        Optional<OpenCollection> collection = findCollection();
+        if (collection.isPresent()) {
+            return CollectionCheck.checkEdition(collection.get(), content, files, path.isEmpty(), onFile);
         }
         try (HealthCheck check =
                 new HealthCheck(content.getTree(), file.orElse(getContent()).getEndOffset())) {
-            if (file.isPresent()) {
-                onFile.accept(check.checkFile(file.get()));
-            } else {
-                checkDirectory(check, EntryPaths.toPrefix(path), onFile);
+            if (file.isEmpty() && content.getDirectory() instanceof PackedDirectory directory) {
+                check.checkRange(new FileEntry("", 0, directory.index().getDataOffset()));
+            }
+            for (FileEntry entry; (entry = files.readNext()) != null; ) {
+                onFile.accept(check.checkFile(entry));
             }
             return check.finish();
         }
@@ -126,16 +181,34 @@ public final class Publication implements AutoCloseable {
         }
     }
 
-    private void checkDirectory(HealthCheck check, String prefix, Consumer<FileHealth> onFile) throws IOException {
-        DirectoryIndex index = content.getDirectoryIndex();
-        check.checkRange(new FileEntry("", 0, index.getDataOffset()));
-        EntryCursor cursor =
-                new EntryCursor(content, prefix, "", index.getPages().size());
-        for (FileEntry entry = cursor.readEntry(); entry != null; entry = cursor.readEntry()) {
-            if (!entry.isEmptyDirectory()) {
-                onFile.accept(check.checkFile(entry));
-            }
+    /** The file at {@code path}, or empty for a directory. Throws if there is neither. */
+    private Optional<CollectionEntry> requirePath(String path) throws IOException {
+        Optional<CollectionEntry> file = findEntry(path);
+        if (file.isEmpty() && !containsDirectory(path)) {
+            throw new TransferException(TransferException.Reason.NOT_FOUND, "the link contains no such path");
         }
+        return file;
+    }
+
+    private Optional<CollectionEntry> findEntry(String path) throws IOException {
+        if (isDirectory()) {
+            return EntryPaths.isValid(path) && !path.endsWith("/")
+                    ? content.getDirectory().findEntry(path)
+                    : Optional.empty();
+        }
+        return path.isEmpty() || path.equals(getMetadata().name())
+                ? Optional.of(new CollectionEntry(getContent(), null, Description.NONE))
+                : Optional.empty();
+    }
+
+    private Cursor<FileEntry> scanEntries(String prefix, String startPath) throws IOException {
+        return isDirectory()
+                ? content.getDirectory().listEntries(prefix, startPath).map(CollectionEntry::file)
+                : Cursor.of(List.of());
+    }
+
+    private Optional<OpenCollection> findCollection() throws IOException {
+        return isDirectory() ? content.findCollection() : Optional.empty();
     }
 
     private boolean isDirectory() {

@@ -3,15 +3,17 @@ package org.zinder.zircon.node.transfer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.CollectionRoot;
+import org.zinder.zircon.core.collection.DirectoryReader;
 import org.zinder.zircon.core.file.ChunkCipher;
-import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Manifest;
 
-/** What the concurrent requests for one link share: tunnels, the hash tree and a directory's page table. */
+/** What the concurrent requests for one link share: tunnels, the hash tree and a directory's pages. */
 final class SharedContent {
     private final ChunkNetwork.Session session;
     private final FileLink link;
@@ -19,7 +21,9 @@ final class SharedContent {
     private final Lock treeLock = new ReentrantLock();
     private final Lock directoryLock = new ReentrantLock();
     private @Nullable ChunkTree tree;
-    private @Nullable DirectoryIndex directoryIndex;
+    private byte @Nullable [] firstBlock;
+    private @Nullable DirectoryReader directory;
+    private volatile @Nullable OpenCollection collection;
 
     SharedContent(ChunkNetwork.Session session, FileLink link, MemoryBudget budget) {
         this.session = session;
@@ -43,13 +47,37 @@ final class SharedContent {
         }
     }
 
-    DirectoryIndex getDirectoryIndex() throws IOException {
+    long getSizeBytes() throws IOException {
+        return getTree().getManifest().getLayout().sizeBytes();
+    }
+
+    /** Empty for a packed directory. The content must be a directory. */
+    Optional<OpenCollection> findCollection() throws IOException {
+        // The size alone identifies most packed directories, so their download waits for no additional fetch.
+        if (getSizeBytes() > CollectionRoot.MAX_SIZE_BYTES) {
+            return Optional.empty();
+        }
         Blocking.acquireLock(directoryLock);
         try {
-            if (directoryIndex == null) {
-                directoryIndex = fetchDirectoryIndex();
+            if (collection == null && getSizeBytes() > 0 && getFirstBlock()[0] == CollectionRoot.VERSION) {
+                CollectionRoot root = CollectionRoot.decode(readRange(0, getSizeBytes()));
+                collection = new OpenCollection(root, session, source -> new SharedContent(session, source, budget));
             }
-            return directoryIndex;
+            return Optional.ofNullable(collection);
+        } finally {
+            directoryLock.unlock();
+        }
+    }
+
+    /** The content must be a directory. */
+    DirectoryReader getDirectory() throws IOException {
+        Blocking.acquireLock(directoryLock);
+        try {
+            if (directory == null) {
+                Optional<OpenCollection> found = findCollection();
+                directory = found.isPresent() ? found.get().getReader() : PackedDirectory.read(this, getFirstBlock());
+            }
+            return directory;
         } finally {
             directoryLock.unlock();
         }
@@ -67,20 +95,17 @@ final class SharedContent {
     }
 
     void close() {
+        if (collection instanceof OpenCollection openCollection) {
+            openCollection.close();
+        }
         session.close();
     }
 
-    private DirectoryIndex fetchDirectoryIndex() throws IOException {
-        long sizeBytes = getTree().getManifest().getLayout().sizeBytes();
-        byte[] firstBlock = readRange(0, Math.min(sizeBytes, ChunkCipher.BLOCK_BYTES));
-        InputStream start = new ByteArrayInputStream(firstBlock);
-        int tableBytes = DirectoryIndex.decodeTableLength(start.readNBytes(DirectoryIndex.HEADER_BYTES), sizeBytes);
-        DirectoryIndex index = DirectoryIndex.decodeTable(
-                tableBytes <= start.available()
-                        ? start.readNBytes(tableBytes)
-                        : readRange(DirectoryIndex.HEADER_BYTES, tableBytes));
-        index.verifySize(sizeBytes);
-        return index;
+    private byte[] getFirstBlock() throws IOException {
+        if (firstBlock == null) {
+            firstBlock = readRange(0, Math.min(getSizeBytes(), ChunkCipher.BLOCK_BYTES));
+        }
+        return firstBlock;
     }
 
     byte[] readRange(long offset, long length) throws IOException {

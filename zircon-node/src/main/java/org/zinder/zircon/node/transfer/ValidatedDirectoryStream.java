@@ -1,9 +1,12 @@
 package org.zinder.zircon.node.transfer;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.CollectionRoot;
 import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.MalformedContentException;
@@ -15,8 +18,21 @@ final class ValidatedDirectoryStream extends BlockInputStream {
     private int pageIndex;
     private long sizeBytes;
 
-    ValidatedDirectoryStream(InputStream source) {
+    private ValidatedDirectoryStream(InputStream source) {
         this.source = source;
+    }
+
+    /** Validates a packed directory while it is read, and the root of a collection at once. */
+    static InputStream wrapContent(InputStream content) throws IOException {
+        PushbackInputStream whole = new PushbackInputStream(content);
+        byte[] version = whole.readNBytes(1);
+        whole.unread(version);
+        if (version.length == 0 || version[0] != CollectionRoot.VERSION) {
+            return new ValidatedDirectoryStream(whole);
+        }
+        byte[] root = whole.readNBytes(CollectionRoot.MAX_SIZE_BYTES + 1);
+        var _ = CollectionRoot.decode(root);
+        return new ByteArrayInputStream(root);
     }
 
     @Override

@@ -261,7 +261,8 @@ class ClientTest extends ClientFixture {
             // Only the first write to a page updates the timestamps.
             ByteBuffer mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes);
             mapping.put(0, (byte) 1).put(sizeBytes - 1, (byte) 1);
-            try (InputStream content = new LocalSource(file, null).openContent()) {
+            try (InputStream content =
+                    new LocalSource(file, null).toUploadSource().opener().openContent()) {
                 assertThat(content.read()).isOne();
                 mapping.put(0, (byte) 2).put(sizeBytes - 1, (byte) 2);
                 assertThatThrownBy(content::readAllBytes).hasMessageContaining("changed during the upload");
@@ -280,7 +281,7 @@ class ClientTest extends ClientFixture {
     @Test
     void damagedResumeFileDoesNotBlockAnUpload() throws IOException {
         Path file = Files.writeString(input.resolve("a.txt"), "text");
-        new ResumeFile(state, client.getEndpoint(), file.toRealPath()).writeToken("\0".repeat(98));
+        new ResumeFile(state, client.getEndpoint(), file.toRealPath().toString()).writeToken("\0".repeat(98));
 
         assertThat(downloader.download(uploadPath(file), output).path()).hasContent("text");
     }

@@ -1,0 +1,70 @@
+package org.zinder.zircon.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.client.LocalSource;
+import org.zinder.zircon.node.client.SourceFilter;
+import org.zinder.zircon.node.collection.CatalogFile;
+import org.zinder.zircon.node.collection.CollectionUpdate;
+import picocli.CommandLine.Option;
+
+/** A command that publishes local files. */
+abstract class SourceCommand extends PublishCommand {
+    @Option(
+            names = "--exclude",
+            paramLabel = "GLOB",
+            description =
+                    "Leave out what has this name, such as '*.tmp', or this path inside the directory. May be repeated.")
+    List<String> excludePatterns = new ArrayList<>();
+
+    @Option(names = "--hidden", description = "Also publish a directory's hidden files, such as .git.")
+    boolean includesHidden;
+
+    @Option(
+            names = "--catalog",
+            paramLabel = "FILE",
+            description =
+                    "A CSV file with the column path and any of title, author, year, language and link. A row describes a file, or adds a link.")
+    @Nullable
+    Path catalogFile;
+
+    /** Java resolves the empty path to the working directory, which an unset shell variable must not publish. */
+    static void requireNonEmpty(Path path) {
+        if (path.toString().isEmpty()) {
+            throw new IllegalArgumentException("PATH is empty");
+        }
+    }
+
+    final LocalSource scanSource(Path path, @Nullable String publishedName) throws IOException {
+        SourceFilter filter = new SourceFilter(includesHidden, excludePatterns);
+        LocalSource source = new LocalSource(path, publishedName, filter);
+        if (nameKeyFile != null && source.containsFile(nameKeyFile)) {
+            throw new IllegalArgumentException(
+                    "PATH includes the private key " + nameKeyFile + "; move the key elsewhere, or use --exclude");
+        }
+        source.getSkippedPaths().forEach((skippedPath, reason) -> {
+            switch (reason) {
+                case HIDDEN ->
+                    printNotice("skipping a hidden file or directory (--hidden publishes it): " + skippedPath);
+                case PARTIAL_DOWNLOAD -> printNotice("skipping a partial download: " + skippedPath);
+                case SPECIAL_FILE -> printNotice("skipping a symbolic link or special file: " + skippedPath);
+                case EXCLUDED -> {}
+            }
+        });
+        filter.getUnmatchedPatterns().forEach(pattern -> printNotice("--exclude '" + pattern + "' matches nothing"));
+        return source;
+    }
+
+    final CollectionUpdate addCatalog(CollectionUpdate update) throws IOException {
+        if (catalogFile != null) {
+            List<String> ignoredColumns = CatalogFile.readInto(update, catalogFile);
+            if (!ignoredColumns.isEmpty()) {
+                printNotice("ignoring these columns of the catalog: " + String.join(", ", ignoredColumns));
+            }
+        }
+        return update;
+    }
+}

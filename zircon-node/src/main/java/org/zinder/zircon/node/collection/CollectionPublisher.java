@@ -1,0 +1,175 @@
+package org.zinder.zircon.node.collection;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.ChangeSet;
+import org.zinder.zircon.core.collection.CollectionRoot;
+import org.zinder.zircon.core.collection.EditionWriter;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.node.client.DirectoryClient;
+import org.zinder.zircon.node.client.ProgressListener;
+import org.zinder.zircon.node.client.SourceFile;
+import org.zinder.zircon.node.client.Uploader;
+import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.search.FoldingAnalyzer;
+import org.zinder.zircon.node.transfer.TransferException;
+
+/**
+ * Publishes editions of collections. An edition sends only the content that its base lacks, and the pages that change.
+ * Repeating an interrupted call resumes it, also if files were added meanwhile.
+ */
+public final class CollectionPublisher {
+    /** How often an edition is built, if other publishers of its name keep replacing its base. */
+    private static final int MAX_ATTEMPTS = 5;
+
+    private final ZirconClient client;
+    private final DirectoryClient directories;
+    private final Path stateDirectory;
+    private final ProgressListener listener;
+
+    /** How an edition differs from its base. {@code newContentBytes} is the size of the files that must be sent. */
+    public record Changes(List<ChangeSet.FileChange> files, long newContentBytes) {
+        public long countFiles(ChangeSet.Kind kind) {
+            return files.stream().filter(file -> file.kind() == kind).count();
+        }
+    }
+
+    /**
+     * A saved edition.
+     *
+     * @param link permanent; that of the base if nothing has changed
+     * @param pageBytes the size of the new pages of the listing and the search index
+     * @param editionNumber null unless the edition was published to a name
+     */
+    public record Result(
+            FileLink link,
+            String name,
+            Changes changes,
+            long pageBytes,
+            @Nullable Long editionNumber) {}
+
+    /** {@code stateDirectory} is as for {@link Uploader}. */
+    public CollectionPublisher(ZirconClient client, Path stateDirectory, ProgressListener listener) {
+        this.client = client;
+        this.stateDirectory = stateDirectory;
+        this.listener = listener;
+        directories = new DirectoryClient(client);
+    }
+
+    /** What {@link #publishEdition} would change. It reads pages of {@code base}, and sends nothing. */
+    public Changes previewEdition(@Nullable FileLink base, CollectionUpdate update) throws IOException {
+        try (BaseEdition edition = new BaseEdition(client, resolveBase(base))) {
+            return describeChanges(planEdition(edition, update));
+        }
+    }
+
+    /** Applies {@code update} to {@code base}, which is a collection, a packed directory, or null for a first edition. */
+    public Result publishEdition(@Nullable FileLink base, CollectionUpdate update) throws IOException {
+        PackJournal journal = openJournal(update, base);
+        Result result = saveEdition(resolveBase(base), update, journal);
+        deleteJournal(journal);
+        return result;
+    }
+
+    /**
+     * Applies {@code update} to the current edition of a name, and makes the result the next one. If another publisher
+     * is faster, {@code update} is applied to that publisher's edition, and its content is not sent again.
+     */
+    public Result publishToName(NameKey key, CollectionUpdate update) throws IOException {
+        PackJournal journal = openJournal(update, key.getLink());
+        for (int attemptCount = 1; ; attemptCount++) {
+            FileLink base = findCurrentEdition(key).orElse(null);
+            Result result = saveEdition(base, update, journal);
+            try {
+                long number = client.publishEdition(key, result.link(), base).number();
+                deleteJournal(journal);
+                return new Result(result.link(), result.name(), result.changes(), result.pageBytes(), number);
+            } catch (TransferException e) {
+                if (e.getReason() != TransferException.Reason.CONTENT_CHANGED || attemptCount == MAX_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Empty if the name has no edition yet. */
+    public Optional<FileLink> findCurrentEdition(NameKey key) throws IOException {
+        try {
+            return Optional.of(client.resolveLink(key.getLink()));
+        } catch (TransferException e) {
+            if (e.getReason() == TransferException.Reason.NOT_FOUND) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    private @Nullable FileLink resolveBase(@Nullable FileLink base) throws IOException {
+        return base == null ? null : client.resolveLink(base);
+    }
+
+    private Result saveEdition(@Nullable FileLink base, CollectionUpdate update, PackJournal journal)
+            throws IOException {
+        try (BaseEdition edition = new BaseEdition(client, base)) {
+            EditionPlan plan = planEdition(edition, update);
+            String name = update.findName().orElse(edition.getName());
+            if (base != null && edition.isCollection() && plan.changes().isEmpty() && name.equals(edition.getName())) {
+                return new Result(base, name, describeChanges(plan), 0, null);
+            }
+            try (PackUploader uploader =
+                    new PackUploader(client, stateDirectory, journal, listener, plan.getNewContentBytes())) {
+                plan.uploadContent(uploader, journal);
+                CollectionRoot root = EditionWriter.writeEdition(
+                        plan.changes(), FoldingAnalyzer.INSTANCE, new PagePackSink(uploader));
+                FileLink link = client.publish(Metadata.ofDirectory(name), new ByteArrayInputStream(root.encode()));
+                return new Result(
+                        link,
+                        name,
+                        describeChanges(plan),
+                        uploader.getSubmittedBytes() - plan.getNewContentBytes(),
+                        null);
+            }
+        }
+    }
+
+    private EditionPlan planEdition(BaseEdition base, CollectionUpdate update) throws IOException {
+        EditionPlanner planner = new EditionPlanner(base.getReader());
+        new LinkImporter(directories)
+                .importLinks(update.getLinks(), base.getReader())
+                .forEach(planner::addEntry);
+        for (CollectionUpdate.PlacedSource source : update.getSources()) {
+            if (update.replacesAll()) {
+                HashCache cache = new HashCache(stateDirectory, source.source().getRoot(), Instant.now());
+                planner.addSource(source, cache::getHash);
+                cache.saveUsedRecords();
+            } else {
+                planner.addSource(source, SourceFile::computeHash);
+            }
+        }
+        planner.removePaths(update.getRemovedPaths(), update.replacesAll() ? List.of() : base.listPackedEntries());
+        return planner.createPlan(update);
+    }
+
+    /** A repeated call finds its journal by what stays the same: the published directory, or else the collection. */
+    private PackJournal openJournal(CollectionUpdate update, @Nullable FileLink collection) throws IOException {
+        String resumeId = update.replacesAll()
+                ? update.getSources().getFirst().source().getRoot().toString()
+                : collection == null ? update.findName().orElse("") : collection.getId();
+        return new PackJournal(stateDirectory, client.getEndpoint(), resumeId);
+    }
+
+    private void deleteJournal(PackJournal journal) {
+        journal.delete(new Uploader(client, stateDirectory, ProgressListener.NONE)::abandonUpload);
+    }
+
+    private static Changes describeChanges(EditionPlan plan) {
+        return new Changes(plan.changes().listFileChanges(), plan.getNewContentBytes());
+    }
+}

@@ -1,0 +1,111 @@
+package org.zinder.zircon.node.collection;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.Description;
+import org.zinder.zircon.core.file.ContentKind;
+import org.zinder.zircon.core.file.EntryPaths;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.node.client.LocalSource;
+
+/** What the next edition of a collection adds, describes and removes. All paths are relative to the collection's root. */
+public final class CollectionUpdate {
+    private final List<PlacedSource> sources = new ArrayList<>();
+    private final List<PlacedLink> links = new ArrayList<>();
+    private final Map<String, Description> descriptions = new LinkedHashMap<>();
+    private final Set<String> removedPaths = new LinkedHashSet<>();
+    private boolean replacesAll;
+    private @Nullable String name;
+
+    /** Each path of {@code source} is appended to {@code prefix}. */
+    record PlacedSource(String prefix, LocalSource source) {}
+
+    /** If {@code path} is empty or ends in a slash, the target's own name is appended to it. */
+    record PlacedLink(String path, LinkTarget target) {}
+
+    /** An update whose edition has the files of {@code directory} and whatever else is added, and no other entry. */
+    public static CollectionUpdate replaceWith(LocalSource directory) {
+        CollectionUpdate update =
+                new CollectionUpdate().setName(directory.getMetadata().name());
+        update.sources.add(new PlacedSource("", directory));
+        update.replacesAll = true;
+        return update;
+    }
+
+    /** Adds a local file or directory under its name to {@code directoryPath}, which is empty for the root. */
+    public CollectionUpdate addSource(String directoryPath, LocalSource source) {
+        Metadata metadata = source.getMetadata();
+        String ownPrefix = metadata.kind() == ContentKind.DIRECTORY ? EntryPaths.toPrefix(metadata.name()) : "";
+        sources.add(new PlacedSource(EntryPaths.toPrefix(requirePathOrRoot(directoryPath)) + ownPrefix, source));
+        return this;
+    }
+
+    /**
+     * Adds a published file or directory without fetching its content. A name's link stands for its current edition.
+     * If {@code path} is empty or ends in a slash, the target keeps its own name in that directory.
+     */
+    public CollectionUpdate addLink(String path, LinkTarget target) {
+        links.add(new PlacedLink(requirePathOrRoot(path), target));
+        return this;
+    }
+
+    /** Replaces the description of a file. Any other file keeps the one that its path had in the base edition. */
+    public CollectionUpdate setDescription(String path, Description description) {
+        descriptions.put(requirePath(path), description);
+        return this;
+    }
+
+    /** Removes a file, or a directory with everything in it. */
+    public CollectionUpdate removePath(String path) {
+        removedPaths.add(requirePath(path));
+        return this;
+    }
+
+    /** Sets the name that readers see, which by default is that of the base edition. */
+    public CollectionUpdate setName(String newName) {
+        name = Metadata.ofDirectory(newName).name();
+        return this;
+    }
+
+    List<PlacedSource> getSources() {
+        return sources;
+    }
+
+    List<PlacedLink> getLinks() {
+        return links;
+    }
+
+    Map<String, Description> getDescriptions() {
+        return descriptions;
+    }
+
+    Set<String> getRemovedPaths() {
+        return removedPaths;
+    }
+
+    boolean replacesAll() {
+        return replacesAll;
+    }
+
+    Optional<String> findName() {
+        return Optional.ofNullable(name);
+    }
+
+    static String requirePath(String path) {
+        if (!EntryPaths.isValid(path)) {
+            throw new IllegalArgumentException("'" + path + "': " + EntryPaths.RULES);
+        }
+        return path;
+    }
+
+    private static String requirePathOrRoot(String path) {
+        return path.isEmpty() ? path : requirePath(path);
+    }
+}

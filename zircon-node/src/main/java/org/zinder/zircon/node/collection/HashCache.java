@@ -1,0 +1,82 @@
+package org.zinder.zircon.node.collection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import org.zinder.zircon.core.collection.ContentHash;
+import org.zinder.zircon.node.client.LocalFiles;
+import org.zinder.zircon.node.client.SourceFile;
+import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/** The hashes of one source's files by path, size and timestamps, so that an edition reads only the files that changed. */
+final class HashCache {
+    /**
+     * A younger file is not cached, because it can change again under the same timestamps: within one tick of the file
+     * system's clock, or through a memory mapping until its dirty pages are written back.
+     */
+    static final Duration MIN_FILE_AGE = Duration.ofMinutes(2);
+
+    private static final int CIPHERTEXT_BYTES = ContentHash.SIZE_BYTES + 8;
+    private static final int RECORD_BYTES = Long.BYTES + CIPHERTEXT_BYTES;
+
+    private final Path stateDirectory;
+    private final Path path;
+    private final Instant maxChangeTime;
+    private final Map<Long, byte[]> storedRecords = new HashMap<>();
+    private final ByteArrayOutputStream usedRecords = new ByteArrayOutputStream();
+
+    HashCache(Path stateDirectory, Path sourceRoot, Instant now) throws IOException {
+        this.stateDirectory = stateDirectory;
+        path = stateDirectory.resolve(LocalFiles.computeHashName(sourceRoot.toString()) + ".hashes");
+        maxChangeTime = now.minus(MIN_FILE_AGE);
+        ByteBuffer records = ByteBuffer.wrap(
+                Files.isRegularFile(path)
+                        ? FileErrors.callWithPath(path, () -> Files.readAllBytes(path))
+                        : new byte[0]);
+        while (records.remaining() >= RECORD_BYTES) {
+            byte[] ciphertext = new byte[CIPHERTEXT_BYTES];
+            storedRecords.put(records.getLong(), ciphertext);
+            records.get(ciphertext);
+        }
+    }
+
+    /** Reads {@code file} unless the cache has it. Thread-safe. */
+    ContentHash getHash(SourceFile file) throws IOException {
+        if (file.changeTime().toInstant().isAfter(maxChangeTime)) {
+            return file.computeHash();
+        }
+        RecordCipher cipher = new RecordCipher(
+                (file.path() + "\0" + file.sizeBytes() + "\0" + file.modifiedTime() + file.changeTime())
+                        .getBytes(UTF_8));
+        long recordId = cipher.getRecordId();
+        byte[] ciphertext = storedRecords.get(recordId);
+        byte[] hash =
+                ciphertext == null ? null : cipher.decryptValue(ciphertext).orElse(null);
+        if (hash == null) {
+            hash = file.computeHash().toBytes();
+            ciphertext = cipher.encryptValue(hash);
+        }
+        usedRecords.writeBytes(ByteBuffer.allocate(RECORD_BYTES)
+                .putLong(recordId)
+                .put(ciphertext)
+                .array());
+        return new ContentHash(hash);
+    }
+
+    /** Replaces the cache with the records of the files that were asked for. */
+    void saveUsedRecords() throws IOException {
+        if (usedRecords.size() > 0 || !storedRecords.isEmpty()) {
+            PrivateFiles.createDirectories(stateDirectory);
+            PrivateFiles.replace(path, usedRecords.toByteArray());
+        }
+    }
+}

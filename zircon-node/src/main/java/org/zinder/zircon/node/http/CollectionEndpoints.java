@@ -1,0 +1,93 @@
+package org.zinder.zircon.node.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.SearchQuery;
+import org.zinder.zircon.core.file.ContentKind;
+import org.zinder.zircon.core.file.EntryPaths;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.table.Cursor;
+import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Problem;
+import org.zinder.zircon.node.search.FoldingAnalyzer;
+import org.zinder.zircon.node.transfer.FileService;
+import org.zinder.zircon.node.transfer.ListingLine;
+import org.zinder.zircon.node.transfer.Publication;
+
+/** Lists and searches directories of either version, and gives a publisher what it needs to build on one. */
+final class CollectionEndpoints {
+    private final FileService files;
+
+    CollectionEndpoints(FileService files) {
+        this.files = files;
+    }
+
+    /** {@code GET /v1/listings/{id}[/path]}. */
+    void listChildren(Exchange exchange, String idAndPath) throws IOException {
+        LinkTarget target = Resource.parseTarget(idAndPath);
+        try (Publication publication = files.open(target.link())) {
+            sendLines(exchange, publication.listChildren(target.path()).map(ListingLine::ofItem));
+        }
+    }
+
+    /** {@code GET /v1/entries/{id}[/path]}. */
+    void listEntries(Exchange exchange, String idAndPath) throws IOException {
+        LinkTarget target = Resource.parseTarget(idAndPath);
+        try (Publication publication = files.open(target.link())) {
+            sendLines(exchange, publication.listSources(target.path()).map(ListingLine::ofEntry));
+        }
+    }
+
+    /** {@code GET /v1/searches/{id}[/path]?q=WORDS&limit=COUNT}. */
+    void searchFiles(Exchange exchange, String idAndPath) throws IOException {
+        LinkTarget target = Resource.parseTarget(idAndPath);
+        String words = Objects.requireNonNullElse(exchange.getTarget().getParameter("q"), "");
+        int limit = parseLimit(exchange.getTarget().getParameter("limit"));
+        // The first search loads the analyzer's classes and data, which then overlaps the fetch of the root.
+        Thread.ofPlatform().daemon().start(() -> FoldingAnalyzer.INSTANCE.extractQueryTerms(words));
+        try (Publication publication = files.open(target.link())) {
+            SearchQuery query = new SearchQuery(words, EntryPaths.toPrefix(target.path()), FoldingAnalyzer.INSTANCE);
+            JsonLines lines = new JsonLines(exchange);
+            publication.searchFiles(query, limit, item -> {
+                lines.writeLine(ListingLine.ofItem(item));
+                lines.flush();
+            });
+            lines.flush();
+        }
+    }
+
+    /** {@code GET /v1/roots/{id}}. */
+    void getRoot(Exchange exchange, String id) throws IOException {
+        try (Publication publication = files.open(FileLink.parse(id))) {
+            String root = publication
+                    .findCollectionRoot()
+                    .map(found -> Base64.getEncoder().encodeToString(found.encode()))
+                    .orElse(null);
+            Metadata metadata = publication.getMetadata();
+            exchange.sendJson(
+                    HttpResponseStatus.OK,
+                    new RootResponse(metadata.name(), metadata.kind() == ContentKind.DIRECTORY, root));
+        }
+    }
+
+    record RootResponse(
+            String name, boolean directory, @Nullable String collectionRoot) {}
+
+    private static int parseLimit(@Nullable String text) {
+        if (text != null && !text.matches("[1-9]\\d{0,8}")) {
+            throw Problem.badRequest("limit must be a number from 1 to 999999999");
+        }
+        return text == null ? SearchQuery.DEFAULT_MATCH_LIMIT : Integer.parseInt(text);
+    }
+
+    private static void sendLines(Exchange exchange, Cursor<ListingLine> cursor) throws IOException {
+        JsonLines lines = new JsonLines(exchange);
+        cursor.limit(exchange.isHead() ? 0 : Long.MAX_VALUE).forEach(lines::writeLine);
+        lines.flush();
+    }
+}

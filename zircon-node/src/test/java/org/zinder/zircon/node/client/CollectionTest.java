@@ -1,0 +1,356 @@
+package org.zinder.zircon.node.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
+import static org.zinder.zircon.node.transfer.Transfers.createContent;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.client.InsertResult;
+import org.zinder.zircon.core.collection.Description;
+import org.zinder.zircon.core.collection.ListingItem;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.node.collection.CollectionPublisher;
+import org.zinder.zircon.node.collection.CollectionUpdate;
+import org.zinder.zircon.node.transfer.HealthState;
+import org.zinder.zircon.node.transfer.HealthSummary;
+import org.zinder.zircon.node.transfer.TransferException.Reason;
+
+/** Publishes editions through the HTTP API and reads them back. */
+class CollectionTest extends ClientFixture {
+    /** More than the chunks of a small edition's pages and roots. */
+    private static final int OVERHEAD_CHUNK_COUNT = 25;
+
+    private CollectionPublisher publisher;
+    private DirectoryClient directories;
+
+    @BeforeEach
+    void createClients() {
+        publisher = new CollectionPublisher(client, state, ProgressListener.NONE);
+        directories = new DirectoryClient(client);
+    }
+
+    @Test
+    void everyEditionOfARandomlyChangingDirectoryDownloadsAsItWas() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        Map<FileLink, Map<String, Integer>> treesByLink = new LinkedHashMap<>();
+        FileLink link = null;
+        for (int edition = 0; edition < 12; edition++) {
+            for (int change = 0; change < Math.min(edition, 1) * 8; change++) {
+                changeRandomPath(random);
+            }
+            link = publishInput(link).link();
+            treesByLink.put(link, describeTree(input));
+            assertThat(listItems(link, ""))
+                    .isEqualTo(listItems(uploadPath(input).link(), ""));
+        }
+        for (Map.Entry<FileLink, Map<String, Integer>> edition : treesByLink.entrySet()) {
+            assertThat(describeTree(downloadPath(edition.getKey(), ""))).isEqualTo(edition.getValue());
+        }
+        assertThat(state).isEmptyDirectory();
+    }
+
+    @Test
+    void editionSendsNeitherRenamedNorRepeatedContent() throws IOException {
+        Files.write(input.resolve("a.bin"), createContent(2_000_000));
+        Files.write(input.resolve("twin.bin"), createContent(2_000_000));
+        CollectionPublisher.Result first = publishInput(null);
+        assertThat(first.changes().newContentBytes()).isEqualTo(2_000_000);
+        int insertCount = network.getInsertedKeys().size();
+        assertThat(publishInput(first.link()).link()).isEqualTo(first.link());
+        assertThat(network.getInsertedKeys()).hasSize(insertCount);
+
+        createFiles("new/note.txt");
+        Files.move(input.resolve("a.bin"), input.resolve("new/renamed.bin"));
+        Files.move(input.resolve("twin.bin"), input.resolve("copy.bin"));
+        FileLink link = publishInput(first.link()).link();
+        assertThat(network.getInsertedKeys()).hasSizeLessThan(insertCount + OVERHEAD_CHUNK_COUNT);
+        assertThat(describeTree(downloadPath(link, ""))).isEqualTo(describeTree(input));
+        assertThat(describeTree(downloadPath(link, "new"))).isEqualTo(describeTree(input.resolve("new")));
+        assertThat(searchPaths(link, "", "bin")).containsExactly("copy.bin", "new/renamed.bin");
+    }
+
+    @Test
+    void interruptedEditionResumesAlthoughFilesWereAdded() throws IOException {
+        Files.write(input.resolve("b.bin"), createContent(1_500_000));
+        Files.write(input.resolve("d.bin"), createContent(1_500_001));
+        CollectionPublisher interrupted = new CollectionPublisher(client, state, (completedBytes, totalBytes) -> {
+            if (completedBytes == totalBytes) {
+                throw new IllegalStateException("interrupted");
+            }
+        });
+        assertThatThrownBy(() ->
+                        interrupted.publishEdition(null, CollectionUpdate.replaceWith(new LocalSource(input, null))))
+                .hasMessage("interrupted");
+        int insertCount = network.getInsertedKeys().size();
+        Path journal = state.toFile().listFiles()[0].toPath();
+        Files.writeString(journal, "\n0123456789abcdef 00\n01234", StandardOpenOption.APPEND);
+
+        createFiles("a.txt", "c.txt");
+        FileLink link = publishInput(null).link();
+        assertThat(network.getInsertedKeys()).hasSizeLessThan(insertCount + OVERHEAD_CHUNK_COUNT);
+        assertThat(describeTree(downloadPath(link, ""))).isEqualTo(describeTree(input));
+        assertThat(state).isEmptyDirectory();
+    }
+
+    @Test
+    void linksAreAddedWithoutFetchingOrSendingTheirContent() throws IOException {
+        byte[] film = createContent(3_000_000);
+        LinkTarget file = uploadPath(Files.write(input.resolve("film.mp4"), film));
+        createFiles("site/index.html", "site/css/a.css");
+        LinkTarget site = uploadPath(input.resolve("site"));
+        int insertCount = network.getInsertedKeys().size();
+        CollectionUpdate update = new CollectionUpdate()
+                .addLink("videos/", file)
+                .addLink("", site)
+                .addLink("styles", new LinkTarget(site.link(), "css"))
+                .addLink("home.html", new LinkTarget(site.link(), "index.html"))
+                .setDescription("videos/film.mp4", new Description("Ƙasar Hausa", "", "1974", "ha"));
+        FileLink link = publisher.publishEdition(null, update).link();
+        assertThat(network.getInsertedKeys()).hasSizeLessThan(insertCount + OVERHEAD_CHUNK_COUNT);
+        assertThat(network.getFetchCount()).isLessThan(OVERHEAD_CHUNK_COUNT);
+        assertThat(listPaths(link))
+                .containsExactly("home.html", "site/css/a.css", "site/index.html", "styles/a.css", "videos/film.mp4");
+        assertThat(downloadPath(link, "videos/film.mp4")).hasBinaryContent(film);
+        assertThat(downloadPath(link, "").resolve("styles/a.css")).hasContent("site/css/a.css");
+        assertThat(searchPaths(link, "", "kasar 1974")).containsExactly("videos/film.mp4");
+        assertThat(publisher.publishEdition(link, update).link()).isEqualTo(link);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void filesAreAddedAndRemovedWithoutTheRestOfTheDirectory(boolean isPacked) throws IOException {
+        createFiles("a/1.txt", "a/2.txt", "ab.txt", "b/3.txt", "b/4.txt");
+        FileLink base = isPacked ? uploadPath(input).link() : publishInput(null).link();
+        LocalFiles.deleteRecursively(input);
+        createFiles("new/5.txt");
+        FileLink link = publisher
+                .publishEdition(
+                        base,
+                        new CollectionUpdate()
+                                .addSource("b", new LocalSource(input.resolve("new"), null))
+                                .removePath("a")
+                                .removePath("b/3.txt"))
+                .link();
+        assertThat(listPaths(link)).containsExactly("ab.txt", "b/4.txt", "b/new/5.txt");
+        assertThat(listItems(link, ""))
+                .containsExactly(
+                        new ListingItem("ab.txt", 6, 1, Description.NONE),
+                        new ListingItem("b/", 16, 2, Description.NONE));
+        assertThat(downloadPath(link, "b/4.txt")).hasContent("b/4.txt");
+        assertThat(searchPaths(base, "b", "TXT")).containsExactly("b/3.txt", "b/4.txt");
+        assertThat(listItems(base, "b/3.txt")).extracting(ListingItem::path).containsExactly("b/3.txt");
+        assertFailure(Reason.NOT_FOUND, () -> listItems(base, "c"));
+        assertFailure(Reason.NOT_FOUND, () -> searchPaths(base, "c", "txt"));
+        assertFailure(Reason.NOT_FOUND, () -> publisher.publishEdition(base, new CollectionUpdate().removePath("c")));
+    }
+
+    @Test
+    void descriptionOutlastsEditionsUntilItIsReplaced() throws IOException {
+        createFiles("a.txt");
+        FileLink link = publisher
+                .publishEdition(publishInput(null).link(), describeFile("Łódź"))
+                .link();
+        Files.writeString(input.resolve("a.txt"), "corrected");
+        link = publishInput(link).link();
+        assertThat(searchPaths(link, "", "lodz")).containsExactly("a.txt");
+        link = publisher.publishEdition(link, describeFile("Straße")).link();
+        assertThat(searchPaths(link, "", "lodz")).isEmpty();
+        assertThat(searchPaths(link, "", "strasse")).containsExactly("a.txt");
+        assertThat(downloadPath(link, "a.txt")).hasContent("corrected");
+    }
+
+    @Test
+    void invalidUpdateIsRefusedBeforeAnythingIsSent() throws IOException {
+        createFiles("a/b", "c/a");
+        FileLink base = publishInput(null).link();
+        int insertCount = network.getInsertedKeys().size();
+        LocalSource file = new LocalSource(Files.writeString(input.resolve("c/a"), "new"), null);
+        Map.of(
+                        new CollectionUpdate().addSource("", file), "'a' would be both a file and a directory",
+                        new CollectionUpdate().addSource("a/b/c", file), "'a/b' would be both a file and a directory",
+                        new CollectionUpdate().addSource("x", file).addLink("x/a", new LinkTarget(base, "a/b")),
+                                "two different files",
+                        describeFile("title").addSource("x", file), "describes 'a.txt'")
+                .forEach((update, message) -> assertThatThrownBy(() -> publisher.publishEdition(base, update))
+                        .isInstanceOf(IllegalArgumentException.class)
+                        .hasMessageContaining(message));
+        assertThat(network.getInsertedKeys()).hasSize(insertCount);
+    }
+
+    @Test
+    void interruptedDownloadResumesInsideASubdirectory() throws IOException {
+        createFiles("a/x/1.txt", "b/y/2.txt", "c.txt");
+        Files.write(input.resolve("a/big.bin"), createContent(400_000));
+        FileLink base = publishInput(null).link();
+        Files.write(input.resolve("b/y/big.bin"), createContent(900_000));
+        LinkTarget target = new LinkTarget(publishInput(base).link(), "");
+        interruptDownload(target, 800_000);
+        Downloader.Result result = downloader.download(target, output);
+        assertThat(result.resumedBytes()).isGreaterThan(500_000);
+        assertThat(describeTree(result.path())).isEqualTo(describeTree(input));
+    }
+
+    @Test
+    void lostPageIsRecoveredFromParityAndReportedByCheck() throws IOException {
+        createFiles("a.txt", "b/c.txt");
+        Files.createFile(input.resolve("empty"));
+        FileLink link = publishInput(null).link();
+        HealthSummary summary = client.check(new LinkTarget(link, ""), _ -> {});
+        assertThat(summary.state()).isEqualTo(HealthState.INTACT);
+        assertThat(summary.fileCount()).isEqualTo(3);
+        network.removeChunk(directories
+                .getLinkInfo(link)
+                .collectionRoot()
+                .entries()
+                .getLevels()
+                .getLast()
+                .references()
+                .getFirst()
+                .getAddress()
+                .chunkKey());
+        assertThat(listPaths(link)).containsExactly("a.txt", "b/c.txt", "empty");
+        assertThat(client.check(new LinkTarget(link, ""), _ -> {}).state()).isEqualTo(HealthState.RECOVERABLE);
+        assertThat(listPaths(publisher
+                        .publishEdition(link, new CollectionUpdate().removePath("b"))
+                        .link()))
+                .containsExactly("a.txt", "empty");
+    }
+
+    @Test
+    void unreachablePagesGiveRetryLaterAndNoEmptyResult() throws IOException {
+        createFiles("a.txt");
+        FileLink link = publishInput(null).link();
+        network.setFetchHandler(key -> key.equals(link.rootKey())
+                ? network.answerFetch(key)
+                : CompletableFuture.completedFuture(FetchResult.RETRY_LATER));
+        assertFailure(Reason.RETRY_LATER, () -> listItems(link, ""));
+        assertFailure(Reason.RETRY_LATER, () -> searchPaths(link, "", "a"));
+        assertFailure(
+                Reason.RETRY_LATER, () -> publisher.publishEdition(link, new CollectionUpdate().removePath("a.txt")));
+    }
+
+    @Test
+    void additionsOfTwoConcurrentPublishersAreBothKept() throws IOException {
+        NameKey key = NameKey.generate(new SplittableRandom(1));
+        createFiles("a.txt", "b.txt");
+        CollectionUpdate rivalUpdate =
+                new CollectionUpdate().addSource("", new LocalSource(input.resolve("a.txt"), null));
+        FutureTask<CollectionPublisher.Result> rival = new FutureTask<>(
+                () -> new CollectionPublisher(client, output, ProgressListener.NONE).publishToName(key, rivalUpdate));
+        new CollectionPublisher(client, state, (_, _) -> rival.run())
+                .publishToName(
+                        key, new CollectionUpdate().addSource("", new LocalSource(input.resolve("b.txt"), null)));
+        assertThat(listPaths(rival.resultNow().link())).containsExactly("a.txt");
+        assertThat(listPaths(key.getLink())).containsExactly("a.txt", "b.txt");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.bin, 900000, true", "a.bin, 900001, false", "a.bin, 0, false", "'', 900001, false"})
+    void downloadByNameResumesInALaterEditionOnlyIfItsContentIsTheSame(
+            String path, int newSizeBytes, boolean expectsResume) throws IOException {
+        NameKey key = NameKey.generate(new SplittableRandom(1));
+        Files.write(input.resolve("a.bin"), createContent(900_000));
+        publisher.publishToName(key, CollectionUpdate.replaceWith(new LocalSource(input, null)));
+        LinkTarget target = new LinkTarget(key.getLink(), path);
+        Path staging = interruptDownload(target, 600_000);
+        createFiles("0.txt");
+        Files.write(input.resolve("a.bin"), createContent(newSizeBytes));
+        publisher.publishToName(key, CollectionUpdate.replaceWith(new LocalSource(input, null)));
+        Downloader.Result result = downloader.download(target, output);
+        assertThat(result.resumedBytes() > 0).isEqualTo(expectsResume);
+        assertThat(describeTree(result.path())).isEqualTo(describeTree(input.resolve(path)));
+        assertThat(staging).doesNotExist();
+    }
+
+    @Test
+    void packThatWasInterruptedMidwayResumesAlthoughFilesWereAdded() throws IOException {
+        Files.write(input.resolve("b.bin"), createContent(2_000_000));
+        Files.write(input.resolve("d.bin"), createContent(2_000_001));
+        CompletableFuture<InsertResult> refusal = new CompletableFuture<>();
+        network.stallInsertsAfter(100, refusal);
+        CollectionPublisher interrupted = new CollectionPublisher(client, state, (completedBytes, _) -> {
+            if (completedBytes > 2_500_000) {
+                refusal.complete(InsertResult.RETRY_LATER);
+            }
+        });
+        assertFailure(
+                Reason.RETRY_LATER,
+                () -> interrupted.publishEdition(null, CollectionUpdate.replaceWith(new LocalSource(input, null))));
+        network.limitInserts(Integer.MAX_VALUE);
+        createFiles("a.txt", "c.txt");
+        FileLink link = publishInput(null).link();
+        assertThat(network.getInsertedKeys()).hasSizeLessThan(100 + 4_000_000 / Chunk.SIZE_BYTES);
+        assertThat(describeTree(downloadPath(link, ""))).isEqualTo(describeTree(input));
+        assertThat(state).isEmptyDirectory();
+    }
+
+    /** The few names make files replace directories, and sort around the slash. */
+    private void changeRandomPath(SplittableRandom random) throws IOException {
+        List<String> names = List.of("a", "a.b", "a0", "\uFB01", "😀");
+        Path path = input;
+        for (int depth = random.nextInt(1, 4); depth > 0; depth--) {
+            if (Files.isRegularFile(path)) {
+                Files.delete(path);
+            }
+            path = Files.createDirectories(path).resolve(names.get(random.nextInt(names.size())));
+        }
+        LocalFiles.deleteRecursively(path);
+        switch (random.nextInt(6)) {
+            case 0 -> {}
+            case 1 -> Files.createDirectory(path);
+            default -> Files.write(path, createContent(random.nextInt(12) * 15_000));
+        }
+    }
+
+    private static CollectionUpdate describeFile(String title) {
+        return new CollectionUpdate().setDescription("a.txt", new Description(title, "", "", ""));
+    }
+
+    private CollectionPublisher.Result publishInput(FileLink base) throws IOException {
+        return publisher.publishEdition(base, CollectionUpdate.replaceWith(new LocalSource(input, null)));
+    }
+
+    private Path downloadPath(FileLink link, String path) throws IOException {
+        return downloader
+                .download(new LinkTarget(link, path), Files.createTempDirectory(output, ""))
+                .path();
+    }
+
+    private List<ListingItem> listItems(FileLink link, String path) throws IOException {
+        List<ListingItem> items = new ArrayList<>();
+        directories.listChildren(new LinkTarget(link, path), items::add);
+        return items;
+    }
+
+    private List<String> listPaths(FileLink link) throws IOException {
+        List<String> paths = new ArrayList<>();
+        directories.listEntries(new LinkTarget(link, ""), entry -> paths.add(entry.getPath()));
+        return paths;
+    }
+
+    private List<String> searchPaths(FileLink link, String path, String words) throws IOException {
+        List<String> paths = new ArrayList<>();
+        directories.searchFiles(new LinkTarget(link, path), words, 10, item -> paths.add(item.path()));
+        return paths;
+    }
+}
