@@ -62,7 +62,7 @@ final class TicketEndpoints {
      * The progress of a ticket.
      *
      * @param distinctBytes counts each byte of the ticket's own file once, although a player reads some repeatedly
-     * @param error why the latest read failed, which an aborted response cannot say
+     * @param error why a read failed, unless bytes were sent since, which an aborted response cannot say
      */
     record ProgressResponse(
             long sentBytes, long distinctBytes, @Nullable String error) {}
@@ -101,7 +101,6 @@ final class TicketEndpoints {
     void getFile(Exchange exchange, String tokenAndPath) throws IOException {
         String[] parts = tokenAndPath.split("/", 2);
         Ticket ticket = useTicket(parts[0]);
-        ticket.error().set(null);
         LinkTarget base = ticket.resource().target();
         try (Publication publication = files.open(base.link())) {
             // Resolving a path fetches a page of the listing, which would delay every seek in a collection's video.
@@ -122,6 +121,7 @@ final class TicketEndpoints {
     /** Throws if the ticket was revoked, which aborts the running response. */
     private void recordSentRange(String token, RangeSelection.Part range) {
         Ticket ticket = useTicket(token);
+        ticket.error().set(null);
         ticket.sentBytes().addAndGet(range.lengthBytes());
         if (!ticket.resource().directory()) {
             ticket.coverage().addRange(range.offset(), range.lengthBytes());

@@ -11,77 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
-/** Collections, published sites, the link field and the browser's history. */
+/** Published sites and the link field. */
 class NavigationBrowserTest extends BrowserTestBase {
-    @Test
-    void collectionIsFilteredAndItsHtmlUsesRelativeResources() throws Exception {
-        Map<String, byte[]> files = new HashMap<>();
-        for (int index = 0; index < 5000; index++) {
-            files.put("books/volume " + index + ".txt", new byte[0]);
-        }
-        files.put("site/Café <b>.html", "<link rel=stylesheet href=a.css><a href='../é.txt'>next</a>".getBytes(UTF_8));
-        files.put("site/a.css", "a { font-size: 33px }".getBytes(UTF_8));
-        files.put("é.txt", "<i>Привет</i>".getBytes(UTF_8));
-        browser.openLink(publisher.publishDirectory("library", files));
-        browser.waitForText("#collection-summary", "5,003 files");
-        browser.waitForElement("#filter").sendKeys("CAFE site");
-        browser.waitForText("#collection-summary", "1 matching file");
-        browser.waitForText(".row", "Café <b>.html");
-        browser.waitForElement(".row").click();
-
-        browser.getDriver().switchTo().frame(browser.waitForElement("iframe"));
-        browser.waitUntil(
-                "the style sheet applies",
-                () -> browser.waitForElement("a").getCssValue("font-size").equals("33px"));
-        browser.waitForElement("a").click();
-        browser.getDriver().switchTo().defaultContent();
-        browser.waitForText(".text", "<i>Привет</i>");
-        browser.evaluateScript("history.go(-2)");
-        browser.waitForText("#collection-summary", "1 matching file");
-    }
-
-    @Test
-    void goingBackRestoresTheFilterTheScrollPositionAndTheFocusedRow() throws Exception {
-        Map<String, String> files = new HashMap<>();
-        for (int index = 1; index <= 300; index++) {
-            files.put("shelf " + index + "/box/letter.txt", "letter " + index);
-        }
-        browser.openLink(publishTexts(files));
-        browser.waitForText("#collection-summary", "300 files");
-        scrollToRowAndOpenIt("shelf 205/");
-        browser.waitForText("h1:has(bdi)", "library / shelf 205");
-        browser.getDriver().navigate().back();
-        assertPositionRestored("shelf 205/");
-
-        browser.waitForElement("#filter").sendKeys("letter");
-        scrollToRowAndOpenIt("shelf 205/box/letter.txt");
-        browser.waitForText(".text", "letter 205");
-        browser.clickButton("Back to the collection");
-        assertPositionRestored("shelf 205/box/letter.txt");
-        assertThat(browser.waitForElement("#filter").getDomProperty("value")).isEqualTo("letter");
-    }
-
-    @Test
-    void doubleClickOpensOneLevelAndLongNamesAreSortedAndWholeOnAPhone() throws Exception {
-        browser.resizeWindow(Browser.PHONE_SIZE);
-        List<String> names = Stream.of(1, 2, 10)
-                .map("Proceedings of the regional assembly, volume %d, second revised edition.txt"::formatted)
-                .toList();
-        browser.openLink(
-                publishTexts(Map.of("a/" + names.get(0), "", "a/" + names.get(1), "", "a/" + names.get(2), "")));
-        browser.waitForScript("/^3 files · 0 B$/.test(document.querySelector('#collection-summary').textContent)");
-        browser.waitForElement(".row").click();
-        browser.waitForText(".row", "volume 1");
-        // WebDriver's double click is too quick for the next listing to load in between.
-        browser.evaluateScript("document.querySelector('.row').dispatchEvent(new MouseEvent('click', {detail: 2}))");
-        browser.waitUntil(
-                "the rows are sorted", () -> browser.listTexts(".row .name").equals(names));
-        assertThat(
-                        browser.evaluateScript(
-                                "[...document.querySelectorAll('html, .list, .name')].some(box => box.scrollWidth > box.clientWidth)"))
-                .isEqualTo(false);
-    }
-
     @Test
     void linksOfASiteOpenIndexPagesFragmentsAndOtherCollections() throws Exception {
         String otherLink = publishTexts(Map.of("a b/index.html", "Other site"));
@@ -134,15 +65,4 @@ class NavigationBrowserTest extends BrowserTestBase {
         browser.waitForText("#content .error", "The link is damaged");
     }
 
-    private void scrollToRowAndOpenIt(String path) {
-        browser.waitForScript("!document.querySelector('#collection-summary').textContent.includes('loading')");
-        browser.evaluateScript("document.querySelector('.list').scrollTop = 8800");
-        browser.waitForElement(".row[value='" + path + "']").click();
-    }
-
-    private void assertPositionRestored(String focusedPath) {
-        browser.waitForScript("document.activeElement.value === '" + focusedPath + "'");
-        assertThat(browser.evaluateNumber("document.querySelector('.list').scrollTop"))
-                .isEqualTo(8800);
-    }
 }

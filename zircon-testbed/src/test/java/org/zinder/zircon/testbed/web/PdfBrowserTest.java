@@ -61,13 +61,13 @@ class PdfBrowserTest extends BrowserTestBase {
         browser.waitUntil("the sequential read starts", () -> apiProxy.getStalledRequestCount() == 1);
         assertThat(countRangeRequests()).isEqualTo(3);
 
-        apiProxy.refuseRequests("GET /t/");
+        apiProxy.stubResponses("GET /t/", 503, "{\"detail\": \"retry later\"}");
         apiProxy.dropStalledRequests();
         browser.waitForElement("#page-number").click();
         browser.pressControlKey("a");
         browser.pressKeys("30", Keys.ENTER);
         browser.waitUntil("the page keeps retrying", () -> countRangeRequests() > 20);
-        apiProxy.refuseRequests(null);
+        apiProxy.removeStubs();
         waitForPage(30);
         browser.waitForText("#progress", "Fetched and verified 2.8 MB of 2.8 MB");
         assertThat(browser.listTexts(".notice.error")).isEmpty();

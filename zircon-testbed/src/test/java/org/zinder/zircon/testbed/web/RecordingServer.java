@@ -7,24 +7,22 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** A loopback TCP proxy that records, stalls or refuses requests. It counts even a connection without one. */
+/** A loopback TCP proxy that records, stalls or answers requests. It counts even a connection without one. */
 final class RecordingServer implements AutoCloseable {
-    private static final String REFUSAL =
-            "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 0\r\nContent-Length: 18\r\n\r\n{\"detail\":\"retry\"}";
-
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final ByteArrayOutputStream received = new ByteArrayOutputStream();
     private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
     private final Set<Socket> stalledClients = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> responsesByRequestText = new ConcurrentHashMap<>();
     private final int targetPort;
     private @Nullable String stalledText;
-    private @Nullable String refusedText;
 
     RecordingServer(int targetPort) throws IOException {
         this.targetPort = targetPort;
@@ -48,9 +46,13 @@ final class RecordingServer implements AutoCloseable {
         stalledText = text;
     }
 
-    /** From now on, a request that contains {@code text} gets 503. Null ends that. */
-    synchronized void refuseRequests(@Nullable String text) {
-        refusedText = text;
+    /** From now on, a request that contains {@code text} gets {@code status} and the ASCII body {@code json}. */
+    void stubResponses(String text, int status, String json) {
+        responsesByRequestText.put(text, "HTTP/1.1 " + status + " Stub\r\nRetry-After: 0\r\nContent-Length: " + json.length() + "\r\n\r\n" + json);
+    }
+
+    void removeStubs() {
+        responsesByRequestText.clear();
     }
 
     int getStalledRequestCount() {
@@ -68,9 +70,11 @@ final class RecordingServer implements AutoCloseable {
 
     /** Returns false if {@code request} is to be forwarded. */
     private synchronized boolean interceptRequest(Socket client, String request) throws IOException {
-        if (refusedText != null && request.contains(refusedText)) {
-            client.getOutputStream().write(REFUSAL.getBytes(ISO_8859_1));
-            return true;
+        for (Map.Entry<String, String> stub : responsesByRequestText.entrySet()) {
+            if (request.contains(stub.getKey())) {
+                client.getOutputStream().write(stub.getValue().getBytes(ISO_8859_1));
+                return true;
+            }
         }
         if (stalledText != null && request.contains(stalledText)) {
             stalledClients.add(client);

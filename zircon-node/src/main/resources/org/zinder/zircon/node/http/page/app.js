@@ -1,5 +1,6 @@
 // Starts the page, and switches between sign-in, reading and status.
 
+import { requestJson } from "./api.js";
 import { LinkField } from "./link-field.js";
 import { Router } from "./router.js";
 import { getSession, watchSessionEnd } from "./session-store.js";
@@ -29,6 +30,7 @@ function showSignIn(reason) {
   sessionController.abort();
   router.forgetRoutes();
   linkField.discardUndoHistory();
+  Object.assign(getElement("show-home"), { hidden: true, onclick: null });
   getElement("status").replaceChildren();
   getElement("sign-in-reason").textContent = reason;
   showSection("sign-in");
@@ -50,6 +52,15 @@ async function startSession() {
   pollStatus(getElement("status"), getElement("health"), sessionController.signal);
   if (link) openLink(link);
   else linkField.focus();
+  await loadHomeLink(sessionController.signal);
+}
+
+/** Opens the invite's home link, if it has one and the user has opened nothing yet. */
+async function loadHomeLink(signal) {
+  const home = await requestJson("/v1/home", { signal }).catch(() => null);
+  if (home === null) return;
+  Object.assign(getElement("show-home"), { hidden: false, onclick: () => openLink(home.link) });
+  if (history.state === null) openLink(home.link);
 }
 
 /** The first click of a double click can replace the view, and the second must not act on what took its position. */

@@ -1,44 +1,118 @@
-// One directory of a collection: its entries, or those below it that match the user's words.
+// One directory of a collection. Typing filters its entries, and submitting searches everything below it.
 
 import { request, sleep } from "./api.js";
-import { createButton, createElement, createNotice } from "./dom.js";
+import { createButton, createElement, createNotice, formatBytes, formatCount } from "./dom.js";
 import { EntryList } from "./entry-list.js";
 import { createHeading } from "./heading.js";
-import { PackedListing } from "./packed-listing.js";
+import { Listing } from "./listing.js";
 
 const RENEW_INTERVAL_MILLIS = 5000;
+/** Each result can cost the node a fetch. */
+const INITIAL_RESULT_LIMIT = 20;
+const RESULT_LIMIT_FACTOR = 5;
 
 /** Fills `card`. `directory` is a ticket, and `context` is described in router.js. */
 export function showDirectory(card, directory, context) {
-  const { state, navigate, reload, signal } = context;
-  const summary = createElement("span", { id: "collection-summary", role: "status" });
-  const filter = createElement("input", {
-    id: "filter", type: "search", value: state.query ?? "", autocomplete: "off", spellcheck: false, dir: "auto",
-  });
-  const errorSlot = createElement("div");
-  const list = new EntryList(directory.path, state, ({ path }) => navigate(path.endsWith("/")
-    ? { link: directory.link, path, directory: { ...directory, path: path.slice(0, -1) } }
-    : { link: directory.link, path }));
-  card.append(
-    createHeading(directory, context, { title: createBreadcrumbs(directory, context), details: summary, actions: [] }),
-    createElement("div", { className: "section" }, filter), errorSlot, list.element);
+  new DirectoryView(card, directory, context).loadListing();
+  renewTicket(directory, context.signal);
+}
 
-  const listing = new PackedListing(directory, context, {
-    showEntries(entries, summaryText) {
-      summary.textContent = summaryText;
-      list.showEntries(entries);
-    },
-    reportError: (error) => errorSlot.replaceChildren(createNotice("error",
-      `The list is incomplete. ${error.status === undefined ? "" : error.message} `,
-      createButton("Try again", reload, { className: "plain" }))),
+class DirectoryView {
+  #summary = createElement("span", { id: "collection-summary", role: "status" });
+  #input = createElement("input", {
+    id: "filter", type: "search", placeholder: "Name, title or author", ariaLabel: "Name, title or author",
+    autocomplete: "off", spellcheck: false, dir: "auto",
   });
-  filter.placeholder = filter.ariaLabel = listing.searchLabel;
-  filter.oninput = () => {
-    list.scrollToStart();
-    listing.setQuery((state.query = filter.value));
-  };
-  listing.setQuery(filter.value);
-  renewTicket(directory, signal);
+  #noticeSlot = createElement("div");
+  #loadController = new AbortController();
+  #list;
+  #directory;
+  #context;
+
+  constructor(card, directory, context) {
+    this.#directory = directory;
+    this.#context = context;
+    this.#list = new EntryList(directory.path, context.state, ({ path }) => context.navigate({
+      link: directory.link, path, directory: path.endsWith("/") ? { ...directory, path: path.slice(0, -1) } : undefined,
+    }));
+    this.#input.value = context.state.query ?? "";
+    this.#input.oninput = () => this.#changeQuery(undefined);
+    const form = createElement("form", { className: "section group", role: "search" },
+      this.#input, createElement("button", {}, "Search"));
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      const words = this.#input.value.trim();
+      if (words !== "") this.#changeQuery({ words, limit: INITIAL_RESULT_LIMIT });
+    };
+    const title = createBreadcrumbs(directory, context);
+    card.append(createHeading(directory, context, { title, details: this.#summary, actions: [] }),
+      form, this.#noticeSlot, this.#list.element);
+  }
+
+  loadListing() {
+    const { state, cache, signal: viewSignal } = this.#context;
+    this.#loadController.abort();
+    this.#loadController = new AbortController();
+    const signal = AbortSignal.any([viewSignal, this.#loadController.signal]);
+    const listing = new Listing(this.#directory, state.search);
+    if (this.#listing?.url !== listing.url || ["loading", "failed"].includes(this.#listing.status)) {
+      cache[state.search ? "results" : "children"] = listing;
+      listing.load(() => this.#showListing(), signal).catch((error) => signal.aborted || this.#showError(error));
+    }
+    this.#showListing();
+  }
+
+  get #listing() {
+    const { state, cache } = this.#context;
+    return state.search ? cache.results : cache.children;
+  }
+
+  #changeQuery(search) {
+    const { state } = this.#context;
+    const onlyFilters = !search && !state.search && this.#listing.status !== "failed";
+    Object.assign(state, { query: this.#input.value, search });
+    this.#list.scrollToStart();
+    if (onlyFilters) this.#showListing();
+    else this.loadListing();
+  }
+
+  #showListing() {
+    const { search, query = "" } = this.#context.state;
+    const { status } = this.#listing;
+    const entries = this.#listing.filterEntries(search ? "" : query);
+    const fileCount = entries.reduce((sum, entry) => sum + (entry.fileCount ?? 1), 0);
+    this.#summary.textContent = [
+      (status === "truncated" ? "The first " : "") + formatCount(fileCount, search ? "matching file" : "file"),
+      formatBytes(entries.reduce((sum, entry) => sum + entry.sizeBytes, 0)),
+      ...(status === "loading" ? ["loading…"] : []),
+    ].join(" · ");
+    this.#list.showEntries(entries);
+    if (search && status === "truncated") {
+      this.#showHint("More files match. ", createButton("Show more", () => this.#loadMoreResults(), { className: "plain" }));
+    } else if (search && status === "complete" && entries.length === 0) {
+      this.#showHint("No file has all of these words. End a word with * to match every word that starts with it.");
+    } else if (!search && (query.trim() !== "" || status === "truncated")) {
+      this.#showHint("Choose “Search” to look through all files, also in subdirectories.");
+    } else {
+      this.#noticeSlot.replaceChildren();
+    }
+  }
+
+  #loadMoreResults() {
+    const { state } = this.#context;
+    state.search = { ...state.search, limit: state.search.limit * RESULT_LIMIT_FACTOR };
+    this.loadListing();
+  }
+
+  #showHint(...children) {
+    this.#noticeSlot.replaceChildren(createNotice("compact", ...children));
+  }
+
+  #showError(error) {
+    const message = error.status === undefined ? "The list is incomplete." : error.message;
+    this.#noticeSlot.replaceChildren(createNotice("error", message, " ",
+      createButton("Try again", () => this.loadListing(), { className: "plain" })));
+  }
 }
 
 function createBreadcrumbs({ name, path }, { navigateUp }) {

@@ -1,22 +1,12 @@
 // A scrolling list of a directory's entries. Rows wrap, so that the whole of a long name is visible. They exist as
 // elements only in the blocks that have been near the viewport.
 //
-// An entry is {path, sizeBytes} for a file, and {path, fileCount} for a directory, whose path ends in a slash.
+// An entry is a line of `GET /v1/listings`. A directory's path ends in a slash.
 
-import { createElement, createNotice, formatBytes, formatCount } from "./dom.js";
+import { createElement, formatBytes, formatCount } from "./dom.js";
 
 const ROWS_PER_BLOCK = 100;
 const MIN_ROW_HEIGHT_PX = 44;
-/** Browsers cap an element's height at about 17 million pixels. */
-const MAX_ROW_COUNT = 300_000;
-
-const collator = new Intl.Collator(undefined, { numeric: true });
-
-/** Sorts in place: directories first, and numbers by their value. */
-export function sortEntries(entries) {
-  return entries.sort((left, right) =>
-    right.path.endsWith("/") - left.path.endsWith("/") || collator.compare(left.path, right.path));
-}
 
 export class EntryList {
   element = createElement("div", { className: "scroller list" });
@@ -43,7 +33,7 @@ export class EntryList {
   }
 
   showEntries(entries) {
-    this.#entries = entries.slice(0, MAX_ROW_COUNT);
+    this.#entries = entries;
     this.#observer.disconnect();
     this.#blocks = Array.from({ length: Math.ceil(this.#entries.length / ROWS_PER_BLOCK) }, (_, index) => {
       const block = createElement("div");
@@ -52,7 +42,6 @@ export class EntryList {
       return block;
     });
     this.element.replaceChildren(...this.#blocks);
-    if (entries.length > MAX_ROW_COUNT) this.element.append(createNotice("", "Search to reach the remaining entries."));
     this.#restorePosition();
   }
 
@@ -83,6 +72,8 @@ export class EntryList {
 
   #createRow(entry) {
     const [, parent, name, directorySuffix] = /^(.*\/)?([^/]+)(\/?)$/s.exec(entry.path.slice(this.#prefixLength));
+    const details = [entry.author, entry.year, entry.language, (parent ?? "") + (entry.title ? name : "")].filter(Boolean)
+      .flatMap((text) => [" · ", createElement("bdi", {}, text)]).slice(1);
     const rememberFocus = () => (this.#state.focusedPath = entry.path);
     const onclick = () => {
       rememberFocus();
@@ -92,7 +83,7 @@ export class EntryList {
     return createElement("button", { className: "row", value: entry.path, onclick, onfocus: rememberFocus },
       createElement("span", { className: "kind" }, directorySuffix ? "dir" : (/\.(\w{1,4})$/.exec(name)?.[1] ?? "file")),
       createElement("span", { className: "name" },
-        createElement("bdi", {}, name), " ", createElement("bdi", { className: "muted", dir: "ltr" }, parent ?? "")),
+        createElement("bdi", {}, entry.title ?? name), " ", createElement("span", { className: "muted" }, ...details)),
       createElement("span", { className: "muted" },
         directorySuffix ? formatCount(entry.fileCount, "file") : formatBytes(entry.sizeBytes)));
   }

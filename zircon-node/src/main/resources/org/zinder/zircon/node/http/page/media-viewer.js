@@ -7,17 +7,18 @@ const MAX_RELOAD_COUNT = 3;
 const RELOAD_DELAY_MILLIS = 2000;
 const TRACK_CHECK_SECONDS = 0.5;
 
-export async function showMedia(viewer, file, { reportError, signal }) {
+export async function showMedia(viewer, file, { state, reportError, signal }) {
   const player = createElement(file.mediaType.startsWith("video/") ? "video" : "audio", {
     src: file.url, controls: true, autoplay: true, playsInline: true, disableRemotePlayback: true,
   });
+  player.currentTime = state.positionSeconds ?? 0;
   let reloadCount = 0;
   player.onplaying = () => (reloadCount = 0);
   // A browser abandons playback after a 503, so the player is reloaded at the same position.
   player.onerror = async () => {
     if (player.error.code === MediaError.MEDIA_ERR_DECODE || ++reloadCount > MAX_RELOAD_COUNT) {
       reportError(new Error("Playback failed: this browser cannot decode the file, or the network cannot supply it "
-        + "now. Choose “Use another player”, or open the link again."));
+        + "now. “Use another player” may help."));
       return;
     }
     const positionSeconds = player.currentTime;
@@ -28,6 +29,7 @@ export async function showMedia(viewer, file, { reportError, signal }) {
   };
   // A detached player keeps downloading until its source is removed.
   signal.addEventListener("abort", () => {
+    state.positionSeconds = player.ended ? 0 : player.currentTime;
     player.removeAttribute("src");
     player.load();
   });

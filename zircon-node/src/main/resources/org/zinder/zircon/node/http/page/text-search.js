@@ -10,9 +10,13 @@ function foldCharacter(character) {
   return foldedCharacters.get(character);
 }
 
+export function foldText(text) {
+  return [...text].map(foldCharacter).join("").replace(/ +/g, " ");
+}
+
 /** Returns a Range for each match in `body`. */
 export function findMatches(body, query) {
-  const phrase = [...query].map(foldCharacter).join("").replace(/ +/g, " ");
+  const phrase = foldText(query);
   if (phrase === "") return [];
   const { text, positions } = indexText(body);
   const ranges = [];
