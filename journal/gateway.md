@@ -1,8 +1,8 @@
 # The gateway
 
 The HTTP API and the reader's page are part of the anonymity boundary: one TCP connection from a fetched document to
-its author's server gives away the reader's address. Browser results are from headless Chromium 156. No other browser
-was tested.
+its author's server gives away the reader's address. Browser results are from headless Chromium 156. The tests have since
+run in Firefox too; see [the page's viewers](page-viewers.md).
 
 ## Showing untrusted HTML and SVG
 
@@ -45,6 +45,28 @@ A ticket holds its link in the node's memory for up to two idle hours, which is 
 open request instead would use up a browser's six connections per host with two or three tabs. While a ticket is in use
 the node also keeps its manifest. Keeping the resolved path as well cut opening a file in a collection from
 1,319-1,369 ms to 774-847 ms on `reference` (two runs each).
+
+## Sign-out, sleep and restarts
+
+The first sign-out waited for the node, so a hung node left the document on the screen. It cleared one tab. Each
+`zircon open` also made a new session and overwrote the stored token, which stayed valid.
+
+| Ending a session that the node cannot be told about yet | Why not |
+|---|---|
+| Send one `keepalive` request and forget the token | A dropped connection leaves the session and its tickets valid. |
+| Keep the token until the node confirms | A signed-out browser still holds a token that can read. |
+| End all browsers' sessions at any sign-out | It solves only the overwritten tokens. |
+| **Keep a second token that can only revoke, and retry with it** | Chosen. A repeated sign-in returns the existing session, so there is only one. |
+
+Reloading the tab would clear most thoroughly, but with a hung node the old document stays while the load waits. The page
+clears itself instead, and replaces the link field, because no API clears an element's undo history.
+
+`System.nanoTime` stops while a laptop sleeps, and the wall clock can be set back. Timeouts advance by the larger step of
+the two. A clock that is set forward ends sessions early, which is the safe direction.
+
+A restarted node has a new API port, which the old tab cannot find. Reusing the previous port was rejected: the session
+has ended anyway, so the user runs `zircon open` in both cases, and a stable origin lets a program that takes the port in
+between install a service worker on it. The page now tells a closed port from a timeout and says what to run.
 
 ## The server
 

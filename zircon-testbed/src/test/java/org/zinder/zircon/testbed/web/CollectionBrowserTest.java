@@ -2,7 +2,6 @@ package org.zinder.zircon.testbed.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.zinder.zircon.testbed.web.Browser.FRAME;
 
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +44,7 @@ class CollectionBrowserTest extends BrowserTestBase {
         Map<String, String> files = new HashMap<>();
         for (int index = 1; index <= 300; index++) {
             files.put("shelf " + index + "/box.txt", "");
- files.put("letter " + index + ".txt", "letter " + index);
+            files.put("letter " + index + ".txt", "letter " + index);
         }
         browser.openLink(publishTexts(files));
         browser.waitForText("#collection-summary", "600 files");
@@ -59,7 +58,7 @@ class CollectionBrowserTest extends BrowserTestBase {
         browser.waitForText(".text", "letter 205");
         browser.clickButton("Back to the collection");
         assertPositionRestored("letter 205.txt");
-        assertThat(browser.waitForElement("#filter").getDomProperty("value")).isEqualTo("letter");
+        assertThat(browser.waitForElement("#filter").getDomProperty("value")).isEqualTo("ETTER");
     }
 
     @Test

@@ -1,13 +1,10 @@
 package org.zinder.zircon.testbed.web;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinder.zircon.testbed.web.Browser.FRAME;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -64,5 +61,4 @@ class NavigationBrowserTest extends BrowserTestBase {
         browser.openLink(publisher.publishFile("a.txt", new byte[0]).substring(0, 60));
         browser.waitForText("#content .error", "The link is damaged");
     }
-
 }

@@ -48,7 +48,10 @@ final class RecordingServer implements AutoCloseable {
 
     /** From now on, a request that contains {@code text} gets {@code status} and the ASCII body {@code json}. */
     void stubResponses(String text, int status, String json) {
-        responsesByRequestText.put(text, "HTTP/1.1 " + status + " Stub\r\nRetry-After: 0\r\nContent-Length: " + json.length() + "\r\n\r\n" + json);
+        responsesByRequestText.put(
+                text,
+                "HTTP/1.1 " + status + " Stub\r\nRetry-After: 0\r\nContent-Length: " + json.length() + "\r\n\r\n"
+                        + json);
     }
 
     void removeStubs() {
