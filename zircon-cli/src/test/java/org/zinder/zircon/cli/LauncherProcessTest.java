@@ -53,7 +53,9 @@ class LauncherProcessTest {
 
     @BeforeEach
     void createArchive() throws IOException {
-        Files.createSymbolicLink(archive.resolve("runtime"), Path.of(System.getProperty("java.home")));
+        Path java = Files.createDirectories(archive.resolve("runtime/bin")).resolve("java");
+        Files.writeString(java, "#!/bin/sh\nexec '" + System.getProperty("java.home") + "/bin/java' \"$@\"\n");
+        assertThat(java.toFile().setExecutable(true)).isTrue();
         Files.createDirectory(archive.resolve("bin"));
         for (String name : List.of("bin/zircon", "bin/common.sh")) {
             Files.copy(Path.of("..", name), archive.resolve(name));

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.zinder.zircon.core.model.Sha256;
+import org.zinder.zircon.node.files.FileErrors;
 
 /**
  * The text form of an invite, an authority, a bulletin or a name key: a version, a payload and a checksum, in Base64 between two marker lines.
@@ -82,7 +83,9 @@ enum Armor {
             throw new InvalidIdentityException(file + ": expected " + getNounWithArticle() + " file, got a directory");
         }
         try (InputStream input = Files.newInputStream(file)) {
-            return decode(new String(input.readNBytes(MAX_TEXT_BYTES + 1), ISO_8859_1), payloadReader);
+            return decode(
+                    new String(FileErrors.callWithPath(file, () -> input.readNBytes(MAX_TEXT_BYTES + 1)), ISO_8859_1),
+                    payloadReader);
         } catch (InvalidIdentityException e) {
             throw new InvalidIdentityException(file + ": " + e.getMessage(), e);
         }

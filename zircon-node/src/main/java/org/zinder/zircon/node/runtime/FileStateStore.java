@@ -25,6 +25,8 @@ import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
+import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.PrivateFiles;
 import org.zinder.zircon.node.identity.VerifyingKey;
 import tools.jackson.core.JacksonException;
@@ -60,13 +62,14 @@ final class FileStateStore implements StateStore, AutoCloseable {
         this.writer = writer;
         this.file = file;
         this.diskExecutor = diskExecutor;
-        this.initialState = Files.exists(file) ? readState(file) : null;
+        this.initialState = SmallFiles.isPresent(file) ? readState(file) : null;
     }
 
     /** A damaged file is not ignored: starting without it would replace the guards and disable the size test. */
     static SavedState readState(Path file) throws IOException {
         try {
-            if (!(JSON.readTree(Files.readAllBytes(file)) instanceof ObjectNode fields)) {
+            if (!(JSON.readTree(FileErrors.callWithPath(file, () -> Files.readAllBytes(file)))
+                    instanceof ObjectNode fields)) {
                 throw new ConfigException("expected a JSON object");
             }
             // The first release wrote none of these fields.

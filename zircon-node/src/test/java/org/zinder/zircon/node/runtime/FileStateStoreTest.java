@@ -34,6 +34,13 @@ class FileStateStoreTest {
     Path directory;
 
     @Test
+    void danglingLinkDoesNotDiscardTheGuards(@TempDir Path dataDirectory) throws IOException {
+        Path link = Files.createSymbolicLink(dataDirectory.resolve("state.json"), Path.of("unmounted"));
+
+        assertThatThrownBy(() -> new FileStateStore(link, Runnable::run)).hasMessageContaining("link to unmounted");
+    }
+
+    @Test
     void opensVersionOneFixture() throws IOException {
         FileStateStore store =
                 new FileStateStore(Path.of("src/test/resources/data-directory-v1/state.json"), Runnable::run);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.client.LocalFiles;
 
 /**
  * The operations of {@code zircon cluster}. An instance holds no state, so any number of threads and commands may
@@ -112,7 +113,7 @@ public final class Cluster {
     }
 
     private void start(ClusterSettings settings, @Nullable Long ownerPid) throws IOException, InterruptedException {
-        Files.createDirectories(directory.path());
+        LocalFiles.createDirectories(directory.path());
         try (PortAllocator allocator = new PortAllocator()) {
             List<ClusterNode> nodes = directory.runLocked(() -> Files.exists(directory.getStateFile())
                     ? resume(settings, ownerPid)

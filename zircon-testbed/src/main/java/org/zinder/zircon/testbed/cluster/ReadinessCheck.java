@@ -28,6 +28,13 @@ record ReadinessCheck(ClusterDirectory directory, Consumer<String> progress) {
     }
 
     void waitUntilReady(List<ClusterNode> nodes) throws IOException, InterruptedException {
+        // One chunk for each cluster, so that probes take no more disk over time.
+        byte[] chunk = new byte[Chunk.SIZE_BYTES];
+        new SplittableRandom(directory.readState().getNode(0).apiToken().hashCode()).nextBytes(chunk);
+        waitUntilReady(nodes, chunk);
+    }
+
+    void waitUntilReady(List<ClusterNode> nodes, byte[] chunk) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         ClusterState state = directory.readState();
         Deadline deadline = Deadline.createAfter(
@@ -44,9 +51,6 @@ record ReadinessCheck(ClusterDirectory directory, Consumer<String> progress) {
                         + " insert until more of the cluster runs or the partition is healed");
             }
             waitForAll(expectedNodes, deadline, "ready", clients::isReady);
-            // One chunk for each cluster, so that probes take no more disk over time.
-            byte[] chunk = new byte[Chunk.SIZE_BYTES];
-            new SplittableRandom(state.getNode(0).apiToken().hashCode()).nextBytes(chunk);
             AtomicBoolean isFull = new AtomicBoolean();
             Parallel.forEach(
                     expectedNodes.reversed().stream().limit(MAX_PROBED_NODES).toList(),
