@@ -48,6 +48,13 @@ final class StatusText {
                     storage.chunkCount(),
                     storage.repairBacklogCount()));
         }
+        if (report.storage().networkSpace() instanceof StorageStatus.NetworkSpace space) {
+            lines.add(formatRow(
+                    "Space",
+                    "about %s used and %s free in the whole network",
+                    formatBytes(space.usedBytes()),
+                    formatBytes(space.freeBytes())));
+        }
         lines.add(formatRow(
                 "Upload",
                 "%s/s of %s/s, %s in total",

@@ -35,6 +35,7 @@ public final class FetchCoordinator {
     private final ViewTracker views;
     private final NeighborView view;
     private final ChunkKey key;
+    private final ColorSet allowedColors;
     private final Consumer<Answer> callback;
     private final Alarm hedgeAlarm;
     private final NodeSet polled;
@@ -67,6 +68,7 @@ public final class FetchCoordinator {
         this.views = views;
         this.view = views.getView();
         this.key = key;
+        this.allowedColors = allowedColors;
         this.callback = callback;
         this.hedgeAlarm = new Alarm(scheduler, this::onReadOverdue);
         Placement placement = view.getPlacement(key.getLocation());
@@ -101,7 +103,11 @@ public final class FetchCoordinator {
         if (!probing && openReads.isEmpty()) {
             probeNodes();
         }
-        if (probing && awaitedProbes.isEmpty() && !openReads.intersects(holders) && !hasUntriedHolder()) {
+        if (voters.without(denying).isEmpty() && hasDenialEvidence()) {
+            // Each voter has reconciled with the nodes that are still awaited, so a unanimous denial need not wait for
+            // them.
+            finish(FetchResult.NOT_FOUND);
+        } else if (probing && awaitedProbes.isEmpty() && !openReads.intersects(holders) && !hasUntriedHolder()) {
             finish(hasDenialEvidence() ? FetchResult.NOT_FOUND : FetchResult.RETRY_LATER);
         }
     }
@@ -115,19 +121,18 @@ public final class FetchCoordinator {
                 && holders.isEmpty()
                 && replicaSetVisible
                 && 2 * denying.intersect(voters).size() > voters.size()
-                && answered.size() >= MIN_ANSWERED_SHARE * countExpectedAnswers()
+                && hasEnoughAnswers()
                 && views.canCoordinate(key.getLocation());
     }
 
     /**
-     * Suspected and recently lost neighbors of any color count as silent. In a partition the links to probed nodes time
-     * out first, which would otherwise leave a view in which every replica answers.
+     * In a partition the links to probed nodes time out first, which leaves a view in which every remaining replica answers.
+     * So the answers must also be a majority when the recently lost neighbors of the probed colors count as silent.
      */
-    private long countExpectedAnswers() {
-        return polled.with(view.selectNodes(neighbor -> neighbor.isSuspected()
-                                && view.getRingNeighbors().contains(neighbor)))
-                        .size()
-                + views.countRecentLosses();
+    private boolean hasEnoughAnswers() {
+        return answered.size() >= MIN_ANSWERED_SHARE * polled.size()
+                && 2L * answered.size() > polled.size() + views.countRecentLosses(allowedColors)
+                && !views.isMassLossSuspected();
     }
 
     private void readFromFastest(NodeSet candidates) {

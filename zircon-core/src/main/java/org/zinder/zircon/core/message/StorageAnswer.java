@@ -14,6 +14,9 @@ public sealed interface StorageAnswer extends Answer {
     /** The repair upload queue is full. */
     record Busy() implements StorageAnswer {}
 
+    /** The size and the limit of the sender's store. */
+    record Space(long usedBytes, long capacityBytes) implements StorageAnswer {}
+
     /** What one node knows of one key. */
     enum KeyState implements StorageAnswer {
         /** It has a durable copy and does not intend to evict it. */

@@ -42,4 +42,7 @@ public sealed interface StorageQuery extends Query {
 
     /** Asks for the nodes whose extents overlap {@code arc}. The answer is {@link Answer.Contacts}. */
     record ListNodes(Arc arc) implements StorageQuery {}
+
+    /** The answer is a {@link StorageAnswer.Space}. */
+    record GetSpace() implements StorageQuery {}
 }

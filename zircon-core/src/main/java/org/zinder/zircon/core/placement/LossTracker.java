@@ -6,7 +6,8 @@ import java.util.List;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.model.Color;
-import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.ring.RingSlots;
 import org.zinder.zircon.core.ring.RingView;
 
@@ -26,7 +27,7 @@ final class LossTracker {
 
     private final Scheduler scheduler;
     private final long location;
-    private final LinkedHashMap<NodeId, Long> lossNanosByNode = new LinkedHashMap<>(0);
+    private final LinkedHashMap<Member, Long> lossNanosByNode = new LinkedHashMap<>(0);
     private long holdUntilNanos;
 
     LossTracker(Scheduler scheduler, long location) {
@@ -38,11 +39,19 @@ final class LossTracker {
         return Math.max(0, holdUntilNanos - scheduler.getNanoTime());
     }
 
-    long countRecentLosses() {
+    long countRecentLosses(ColorSet colors) {
         long nowNanos = scheduler.getNanoTime();
-        return lossNanosByNode.values().stream()
-                .filter(lossNanos -> nowNanos - lossNanos <= LOSS_WINDOW_NANOS)
+        return lossNanosByNode.entrySet().stream()
+                .filter(loss ->
+                        colors.contains(loss.getKey().color()) && nowNanos - loss.getValue() <= LOSS_WINDOW_NANOS)
                 .count();
+    }
+
+    /** Whether the loss would be a mass loss if the suspected ones of {@code ringNeighbors} were lost too. */
+    boolean isMassLossSuspected(List<? extends Neighbor> ringNeighbors) {
+        long suspectedCount =
+                ringNeighbors.stream().filter(Neighbor::isSuspected).count();
+        return countRecentLosses(ColorSet.ALL) + suspectedCount >= MASS_LOSS_SHARE * ringNeighbors.size();
     }
 
     /** A neighbor that a closer one displaced, or that has reconnected, is not lost. */
@@ -52,14 +61,14 @@ final class LossTracker {
         for (Neighbor neighbor : previous) {
             if (!current.contains(neighbor) && RingSlots.isAmongNearest(location, current, neighbor.getMember())) {
                 neighborLost = true;
-                lossNanosByNode.putLast(neighbor.getMember().id(), nowNanos);
+                lossNanosByNode.putLast(neighbor.getMember(), nowNanos);
             }
         }
         if (lossNanosByNode.isEmpty()) {
             return;
         }
         lossNanosByNode.values().removeIf(lossNanos -> nowNanos - lossNanos > LOSS_WINDOW_NANOS);
-        current.forEach(neighbor -> lossNanosByNode.remove(neighbor.getMember().id()));
+        current.forEach(neighbor -> lossNanosByNode.remove(neighbor.getMember()));
         while (lossNanosByNode.size() > MAX_REMEMBERED_LOSS_COUNT) {
             lossNanosByNode.pollFirstEntry();
         }

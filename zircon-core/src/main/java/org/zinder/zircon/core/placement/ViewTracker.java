@@ -13,6 +13,7 @@ import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
@@ -119,9 +120,14 @@ public final class ViewTracker {
         return losses.getRemainingHoldNanos();
     }
 
-    /** The ring neighbors that were lost in the last 30 s and have not reconnected. */
-    public long countRecentLosses() {
-        return losses.countRecentLosses();
+    /** The ring neighbors of {@code colors} that were lost in the last 30 s and have not reconnected. */
+    public long countRecentLosses(ColorSet colors) {
+        return losses.countRecentLosses(colors);
+    }
+
+    /** Whether 40% of the ring neighbors are suspected or were recently lost. */
+    public boolean isMassLossSuspected() {
+        return losses.isMassLossSuspected(ringNeighbors);
     }
 
     public void onRingChanged() {

@@ -43,9 +43,9 @@ final class ReconciliationScheduler {
     private static final int RANGE_DELAY_FACTOR = 20;
 
     /** A pass over a long extent asks many nodes, so each beyond this count adds a second to that wait. */
-private static final int UNCHARGED_NEIGHBOR_COUNT = 64;
+    private static final int UNCHARGED_NEIGHBOR_COUNT = 64;
 
-private static final Duration MAX_RANGE_DELAY = Duration.ofMinutes(4);
+    private static final Duration MAX_RANGE_DELAY = Duration.ofMinutes(4);
 
     private final RepairContext context;
     private final SyncState sync;
@@ -135,8 +135,8 @@ private static final Duration MAX_RANGE_DELAY = Duration.ofMinutes(4);
     void onFinished(boolean complete, boolean hadBacklog) {
         running = false;
         Duration delay = Duration.ofNanos(RANGE_DELAY_FACTOR * (context.getNanoTime() - startedAtNanos))
-.plusSeconds(Math.max(0, context.getView().getNeighbors().size() - UNCHARGED_NEIGHBOR_COUNT));
-rangeDelay = delay.compareTo(MAX_RANGE_DELAY) < 0 ? delay : MAX_RANGE_DELAY;
+                .plusSeconds(Math.max(0, context.getView().getNeighbors().size() - UNCHARGED_NEIGHBOR_COUNT));
+        rangeDelay = delay.compareTo(MAX_RANGE_DELAY) < 0 ? delay : MAX_RANGE_DELAY;
         boolean authoritative = context.views().isAuthoritative();
         if (authoritative && !sync.isFullySynced()) {
             scheduleWithin(sync.isSynced() ? SYNC_DELAY.plus(rangeDelay) : MAX_UNSYNCED_DELAY);

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.host.Host;
@@ -55,6 +57,8 @@ final class RingLinks {
 
     private static final int MIN_NEIGHBORS_FOR_THROTTLING = Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
 
+    private static final int MAX_UNREACHABLE_COUNT = 64;
+
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
@@ -71,6 +75,10 @@ final class RingLinks {
 
     private final Map<NodeId, Contact> dialedContacts = new LinkedHashMap<>(4);
     private final Map<Peer, TokenBucket> dialBudgetByNeighbor = new HashMap<>(4);
+
+    /** The nodes whose latest dial failed, oldest first. */
+    private final SequencedSet<NodeId> unreachableIds = new LinkedHashSet<>(0);
+
     private List<Peer> neighbors = List.of();
     private long replacingUntilNanos;
     private int openQueryCount;
@@ -94,8 +102,12 @@ final class RingLinks {
         return neighbors;
     }
 
+    /** Nodes that others reach and this one cannot are dialed again and again, so only their first dials count. */
     boolean isSettled() {
-        return joined && !neighbors.isEmpty() && openQueryCount == 0 && dialedContacts.isEmpty();
+        return joined
+                && !neighbors.isEmpty()
+                && openQueryCount == 0
+                && unreachableIds.containsAll(dialedContacts.keySet());
     }
 
     /** The ring neighbors and this node. */
@@ -220,13 +232,26 @@ final class RingLinks {
     private void connectNeighbor(Contact contact, TokenBucket dialBudget) {
         dialer.connect(contact, peer -> {
             dialedContacts.remove(contact.id());
-            if (peer == null || !peer.isOnRing()) {
-                queryNodeBeyond(toMember(contact));
-            } else {
+            boolean failedBefore = unreachableIds.remove(contact.id());
+            if (peer != null && peer.isOnRing()) {
                 dialBudget.deposit(1);
+            } else {
+                onDialFailed(contact, failedBefore);
             }
             notifyIfSettledChanged(false);
         });
+    }
+
+    private void onDialFailed(Contact contact, boolean failedBefore) {
+        unreachableIds.addLast(contact.id());
+        if (unreachableIds.size() > MAX_UNREACHABLE_COUNT) {
+            unreachableIds.removeFirst();
+        }
+        if (failedBefore) {
+            stabilizeSoon();
+        } else {
+            queryNodeBeyond(toMember(contact));
+        }
     }
 
     private void selectNeighbors() {

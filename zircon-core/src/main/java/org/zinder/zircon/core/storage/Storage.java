@@ -51,6 +51,7 @@ public final class Storage {
     private final QueryHandler handler;
     private final NeighborClient client = this::request;
     private final InsertAdmission inserts;
+    private final SpaceEstimator space;
 
     public Storage(
             Host host,
@@ -68,6 +69,7 @@ public final class Storage {
         this.uploader = new Uploader(context);
         this.handler = new QueryHandler(host, views, repair, counters);
         this.inserts = new InsertAdmission(host, views, client, counters);
+        this.space = new SpaceEstimator(host, peers, views);
     }
 
     public void start() {
@@ -152,11 +154,13 @@ public final class Storage {
                 store.getChunkCount(),
                 store.getUsedBytes(),
                 store.getCapacityBytes(),
-                repair.getBacklogCount());
+                repair.getBacklogCount(),
+                space.getEstimate());
     }
 
     private void onViewChanged() {
         repair.onViewChanged();
+        space.refreshIfOutdated();
     }
 
     private void insertChunk(StampedChunk stampedChunk, Consumer<Answer> callback) {
@@ -199,7 +203,9 @@ public final class Storage {
 
     private void answerQuery(StorageQuery query, boolean local, Consumer<Answer> callback) {
         switch (query) {
-            case StorageQuery.Store(StampedChunk stampedChunk) -> handler.storeChunk(stampedChunk, local, callback);
+            case StorageQuery.Store(StampedChunk stampedChunk) ->
+                handler.storeChunk(stampedChunk, local, callback.andThen(_ -> space.refreshIfOutdated()));
+            case StorageQuery.GetSpace() -> callback.accept(space.getLocalSpace());
             case StorageQuery.Probe(ChunkKey key) -> handler.probeKey(key, callback);
             case StorageQuery.Verify(ChunkKey key) -> handler.verifyCopy(key, callback);
             case StorageQuery.Read(ChunkKey key) -> handler.readChunk(key, callback);

@@ -1,11 +1,14 @@
 package org.zinder.zircon.core.storage;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A snapshot of the storage protocols.
  *
  * @param synced whether the node has reconciled with its ring neighbors and may deny keys
  * @param full whether the node narrowed its range for lack of space
  * @param neighborhoodFull whether keys near this node lack the space for inserts and for replacing lost copies
+ * @param networkSpace null if the node has no ring position, or has just taken it
  */
 public record StorageStatus(
         boolean synced,
@@ -14,4 +17,9 @@ public record StorageStatus(
         long chunkCount,
         long usedBytes,
         long capacityBytes,
-        long repairBacklogCount) {}
+        long repairBacklogCount,
+        @Nullable NetworkSpace networkSpace) {
+
+    /** An estimate for the stores of all online nodes. {@code usedBytes} includes every copy. */
+    public record NetworkSpace(long usedBytes, long freeBytes) {}
+}

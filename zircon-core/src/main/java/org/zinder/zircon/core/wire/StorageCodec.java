@@ -23,12 +23,14 @@ final class StorageCodec {
     private static final int VERIFY = 6;
     private static final int READ_NEWER = 20;
     private static final int LIST_NODES = 7;
+    private static final int GET_SPACE = 8;
 
     private static final int STORED = 1;
     private static final int COPY = 2;
     private static final int BUSY = 3;
     private static final int KEY_STATE = 4;
     private static final int COMPARISON = 5;
+    private static final int SPACE = 6;
 
     private static final int RANGE = 1;
 
@@ -47,6 +49,7 @@ final class StorageCodec {
                 writer.writeByte(PULL).writeKey(key).writeByte(priority).writeBoolean(critical);
             case StorageQuery.Compare(Arc arc, KeySummary summary) ->
                 writeSummary(writeArc(writer.writeByte(COMPARE), arc), summary);
+            case StorageQuery.GetSpace() -> writer.writeByte(GET_SPACE);
             case StorageQuery.ListNodes(Arc arc) -> writeArc(writer.writeByte(LIST_NODES), arc);
         };
     }
@@ -61,6 +64,7 @@ final class StorageCodec {
             case READ_NEWER -> new StorageQuery.ReadNewer(reader.readKey(), reader.readLong());
             case PULL -> new StorageQuery.Pull(reader.readKey(), reader.readByte(), reader.readBoolean());
             case COMPARE -> new StorageQuery.Compare(readArc(reader), readSummary(reader));
+            case GET_SPACE -> new StorageQuery.GetSpace();
             case LIST_NODES -> new StorageQuery.ListNodes(readArc(reader));
             default -> throw WireReader.createTagError("storage query", tag);
         };
@@ -72,6 +76,8 @@ final class StorageCodec {
             case StorageAnswer.Copy(StampedChunk chunk) ->
                 writer.writeByte(COPY).writeStampedChunk(chunk);
             case StorageAnswer.Busy() -> writer.writeByte(BUSY);
+            case StorageAnswer.Space(long usedBytes, long capacityBytes) ->
+                writer.writeByte(SPACE).writeLong(usedBytes).writeLong(capacityBytes);
             case KeyState state -> writer.writeByte(KEY_STATE).writeEnum(state);
             case Comparison(List<ChunkKey> keys, List<KeySummary> parts) ->
                 writer.writeByte(COMPARISON)
@@ -86,6 +92,7 @@ final class StorageCodec {
             case STORED -> new StorageAnswer.Stored();
             case COPY -> new StorageAnswer.Copy(reader.readStampedChunk());
             case BUSY -> new StorageAnswer.Busy();
+            case SPACE -> new StorageAnswer.Space(readNonNegativeLong(reader), readNonNegativeLong(reader));
             case KEY_STATE -> reader.readEnum(KeyState.values());
             case COMPARISON ->
                 new Comparison(
@@ -111,8 +118,8 @@ final class StorageCodec {
         if (tag != RANGE) {
             throw WireReader.createTagError("storage notice", tag);
         }
-        Extent extent = new Extent(readDistance(reader), readDistance(reader));
-        return new StorageNotice.Range(new StorageRange(extent, readDistance(reader), reader.readBoolean()));
+        Extent extent = new Extent(readNonNegativeLong(reader), readNonNegativeLong(reader));
+        return new StorageNotice.Range(new StorageRange(extent, readNonNegativeLong(reader), reader.readBoolean()));
     }
 
     private static WireWriter writeArc(WireWriter writer, Arc arc) {
@@ -131,11 +138,11 @@ final class StorageCodec {
         return new KeySummary(reader.readNonNegativeInt(), reader.readLong());
     }
 
-    private static long readDistance(WireReader reader) {
-        long distance = reader.readLong();
-        if (distance < 0) {
-            throw new MalformedMessageException("expected a non-negative distance, got " + distance);
+    private static long readNonNegativeLong(WireReader reader) {
+        long value = reader.readLong();
+        if (value < 0) {
+            throw new MalformedMessageException("expected a non-negative distance or size, got " + value);
         }
-        return distance;
+        return value;
     }
 }

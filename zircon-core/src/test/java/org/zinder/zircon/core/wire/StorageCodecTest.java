@@ -40,6 +40,7 @@ class StorageCodecTest {
                         new StorageQuery.Probe(KEY),
                         new StorageQuery.Verify(KEY),
                         new StorageQuery.Read(KEY),
+                        new StorageQuery.GetSpace(),
                         new StorageQuery.ReadNewer(KEY, -1),
                         new StorageQuery.ListNodes(new Arc(-1, 2)),
                         new StorageQuery.Pull(KEY, 3, true),
@@ -51,6 +52,7 @@ class StorageCodecTest {
                                 new StorageAnswer.Stored(),
                                 new StorageAnswer.Copy(STAMPED),
                                 new StorageAnswer.Busy(),
+                                new StorageAnswer.Space(1, 2),
                                 new Comparison(Collections.nCopies(Comparison.MAX_KEY_COUNT, KEY), List.of()),
                                 new Comparison(
                                         List.of(), Collections.nCopies(Comparison.PART_COUNT, KeySummary.EMPTY))))

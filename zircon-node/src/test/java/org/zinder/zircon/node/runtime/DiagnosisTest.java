@@ -64,7 +64,8 @@ class DiagnosisTest {
                         0,
                         0,
                         0,
-                        0),
+                        0,
+                        null),
                 Map.of());
 
         DiskHealth disk = new DiskHealth(

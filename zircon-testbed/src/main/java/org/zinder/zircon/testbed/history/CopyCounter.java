@@ -21,7 +21,7 @@ final class CopyCounter implements AutoCloseable {
     private final List<SlotFile> retainedFiles = new CopyOnWriteArrayList<>();
 
     /**
-     * Keeps the stores of {@code nodes} readable for {@link #countCopies} after a wipe. A replica can confirm a copy
+     * Keeps the stores of {@code nodes} readable for {@link #findHolders} after a wipe. A replica can confirm a copy
      * before its wipe, and the acknowledgement can arrive after it.
      */
     void retainStores(List<ClusterNode> nodes) throws IOException {
@@ -29,11 +29,11 @@ final class CopyCounter implements AutoCloseable {
     }
 
     /**
-     * Counts the nodes that hold {@code chunk} now, or held it when they were wiped. The file sizes are taken first, so a
+     * Finds the nodes that hold {@code chunk} now, or held it when they were wiped. The file sizes are taken first, so a
      * copy that is appended during the search does not count. Older slots are searched only if the recent ones have
      * under {@code replicaCount}.
      */
-    int countCopies(List<ClusterNode> nodes, Item chunk, int replicaCount) throws IOException {
+    Set<Integer> findHolders(List<ClusterNode> nodes, Item chunk, int replicaCount) throws IOException {
         List<SlotFile> currentFiles = SlotFile.openAll(nodes);
         try {
             // In this order, a file that a concurrent wipe deletes is in at least one of the two lists.
@@ -42,8 +42,8 @@ final class CopyCounter implements AutoCloseable {
                 files.add(file.withCurrentSlotCount());
             }
             byte[] content = chunk.generateContent();
-            int copyCount = countHolders(files, RECENT_SLOT_COUNT, content);
-            return copyCount >= replicaCount ? copyCount : countHolders(files, Long.MAX_VALUE, content);
+            Set<Integer> holders = searchSlots(files, RECENT_SLOT_COUNT, content);
+            return holders.size() >= replicaCount ? holders : searchSlots(files, Long.MAX_VALUE, content);
         } finally {
             SlotFile.closeAll(currentFiles);
         }
@@ -70,7 +70,7 @@ final class CopyCounter implements AutoCloseable {
         SlotFile.closeAll(retainedFiles);
     }
 
-    private static int countHolders(List<SlotFile> files, long slotLimit, byte[] content) throws IOException {
+    private static Set<Integer> searchSlots(List<SlotFile> files, long slotLimit, byte[] content) throws IOException {
         Set<Integer> holders = new HashSet<>();
         for (SlotFile file : files) {
             file.visitLastSlots(slotLimit, chunk -> {
@@ -79,6 +79,6 @@ final class CopyCounter implements AutoCloseable {
                 }
             });
         }
-        return holders.size();
+        return holders;
     }
 }

@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Set;
 
 /** One line of a history. Times are microseconds of one monotonic clock since the start of the run. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
@@ -39,8 +40,14 @@ public sealed interface Event {
     /** An interval that encloses a fault of {@code nodes}. */
     record Outage(OutageKind kind, List<Integer> nodes, long startMicros, long endMicros) implements Event {}
 
-    /** The number of chunk stores that held a chunk when its acknowledgement arrived. */
-    record CopiesAtAcknowledgement(String item, int copyCount) implements Event {}
+    /**
+     * The nodes whose chunk stores held a chunk when its acknowledgement arrived.
+     *
+     * @param rankings for each color, all of its nodes, closest to the key first
+     */
+    record CopiesAtAcknowledgement(
+            String item, long startMicros, long endMicros, Set<Integer> holders, List<List<Integer>> rankings)
+            implements Event {}
 
     /** The number of running nodes whose chunk store held an acknowledged chunk at the end. */
     record CopiesAtEnd(String item, int copyCount) implements Event {}

@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A history file, one JSON event per line, and the clock of its events. Thread-safe. */
 public final class History implements Closeable {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
     static final JsonMapper JSON = new JsonMapper();
 
     private final long originNanos = System.nanoTime();

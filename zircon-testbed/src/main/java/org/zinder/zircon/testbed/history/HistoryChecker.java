@@ -76,12 +76,9 @@ public final class HistoryChecker {
     }
 
     private Stream<String> findEarlyAcknowledgements() {
-        int replicaCount = timeline.selectEvents(Event.Header.class)
-                .findFirst()
-                .orElseThrow()
-                .replicaCount();
+
         return timeline.selectEvents(Event.CopiesAtAcknowledgement.class)
-                .filter(copies -> copies.copyCount() < replicaCount)
+                .filter(copies -> timeline.countNeighborhoodCopies(copies) < timeline.getReplicaCount())
                 .map(Object::toString);
     }
 

@@ -40,9 +40,9 @@ public final class HistoryReport {
                 .append(countValues(timeline.selectEvents(Request.class)
                         .map(request ->
                                 request.operation() + " " + request.answer().status())))
-                .append("\nChunks by copies at the acknowledgement: ")
+                .append("\nChunks by copies in the neighborhood at the acknowledgement: ")
                 .append(countValues(timeline.selectEvents(Event.CopiesAtAcknowledgement.class)
-                        .map(Event.CopiesAtAcknowledgement::copyCount)))
+                        .map(timeline::countNeighborhoodCopies)))
                 .append("\nChunks by copies at the end: ")
                 .append(countValues(
                         timeline.selectEvents(Event.CopiesAtEnd.class).map(Event.CopiesAtEnd::copyCount)))

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinder.zircon.testbed.history.Event.Operation;
 import org.zinder.zircon.testbed.history.Event.Outage;
@@ -57,6 +59,31 @@ final class Timeline {
                         && request.startMicros() <= outage.endMicros()
                         && Arrays.asList(kinds).contains(outage.kind())
                         && outage.nodes().contains(request.node()));
+    }
+
+    /**
+     * The holders in the key's true neighborhood: the k/2 closest nodes of each color. A node with an outage during the insert
+     * does not take up a rank.
+     */
+    int countNeighborhoodCopies(Event.CopiesAtAcknowledgement copies) {
+        Set<Integer> absentNodes = outages.stream()
+                .filter(outage ->
+                        outage.startMicros() <= copies.endMicros() && copies.startMicros() <= outage.endMicros())
+                .flatMap(outage -> outage.nodes().stream())
+                .collect(Collectors.toSet());
+        int copyCount = 0;
+        for (List<Integer> ranking : copies.rankings()) {
+            int rank = 0;
+            for (int node : ranking) {
+                copyCount += rank < getReplicaCount() / 2 && copies.holders().contains(node) ? 1 : 0;
+                rank += absentNodes.contains(node) ? 0 : 1;
+            }
+        }
+        return copyCount;
+    }
+
+    int getReplicaCount() {
+        return selectEvents(Event.Header.class).findFirst().orElseThrow().replicaCount();
     }
 
     /** Divides each phase into equal windows, so that no short remainder is judged on a few samples. */

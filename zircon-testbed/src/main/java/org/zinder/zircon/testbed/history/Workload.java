@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,6 +39,7 @@ final class Workload {
     private final List<Item> unacknowledgedChunks = new CopyOnWriteArrayList<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
+    private final RingMembers members = new RingMembers();
     private final AtomicReference<List<ClusterNode>> nodes;
 
     Workload(Cluster cluster, History history, RecordingClient client, CopyCounter copyCounter, RunSettings settings)
@@ -142,11 +144,15 @@ final class Workload {
     private boolean insertChunk(Item chunk) throws IOException, InterruptedException {
         Optional<ClusterNode> node = selectNode();
         unacknowledgedChunks.add(chunk);
+        long startMicros = history.getTimeMicros();
         if (node.isEmpty() || client.insert(node.get(), chunk).isEmpty()) {
             return false;
         }
-        int copyCount = copyCounter.countCopies(nodes.get(), chunk, settings.replicaCount());
-        history.append(new Event.CopiesAtAcknowledgement(chunk.name(), copyCount));
+        long endMicros = history.getTimeMicros();
+        List<ClusterNode> currentNodes = nodes.get();
+        Set<Integer> holders = copyCounter.findHolders(currentNodes, chunk, settings.replicaCount());
+        history.append(new Event.CopiesAtAcknowledgement(
+                chunk.name(), startMicros, endMicros, holders, members.rankNodes(currentNodes, chunk)));
         unacknowledgedChunks.remove(chunk);
         savedChunks.add(chunk);
         return true;

@@ -34,12 +34,12 @@ class CopyCounterTest {
         appendSlot(keptNode, CHUNK);
         appendSlot(wipedNode, Item.createChunk(2));
         counter.retainStores(List.of(wipedNode));
-        assertThat(counter.countCopies(nodes, CHUNK, 2)).isEqualTo(1);
+        assertThat(counter.findHolders(nodes, CHUNK, 2)).hasSize(1);
 
         appendSlot(wipedNode, CHUNK);
         Files.delete(SlotFile.getPath(wipedNode));
 
-        assertThat(counter.countCopies(nodes, CHUNK, 2)).isEqualTo(2);
+        assertThat(counter.findHolders(nodes, CHUNK, 2)).hasSize(2);
         assertThat(CopyCounter.countAllCopies(nodes)).containsEntry(CHUNK.id(), 1);
     }
 
@@ -50,7 +50,7 @@ class CopyCounterTest {
         Files.delete(SlotFile.getPath(wipedNode));
         appendSlot(wipedNode, CHUNK);
 
-        assertThat(counter.countCopies(nodes, CHUNK, 2)).isEqualTo(1);
+        assertThat(counter.findHolders(nodes, CHUNK, 2)).hasSize(1);
     }
 
     private static ClusterNode createNode(int index, Path directory) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +21,7 @@ import org.zinder.zircon.testbed.history.Event.Request;
 
 /** Adds events to a valid history, in which chunk "a" is acknowledged at 1 s and three nodes fail from 10 to 20 s. */
 class HistoryCheckerTest {
-    private static final Path FIXTURE = Path.of("src/test/resources/fixtures/history-v1.jsonl");
+    private static final Path FIXTURE = Path.of("src/test/resources/fixtures/history-v2.jsonl");
     private static final int HEALTHY_NODE = 0;
     private static final int CUT_OFF_NODE = 1;
     private static final int PAUSED_NODE = 2;
@@ -35,7 +36,7 @@ class HistoryCheckerTest {
     HistoryCheckerTest() throws IOException {}
 
     @Test
-    void acceptsAndReportsVersionOneFixture() {
+    void acceptsAndReportsTheFixture() {
         assertThat(HistoryReport.formatReport(events, HistoryChecker.findViolations(events)))
                 .containsPattern("read-back .* 1/1 +500 +500")
                 .doesNotContain("BROKEN");
@@ -63,7 +64,15 @@ class HistoryCheckerTest {
 
     @Test
     void detectsOneMissingCopyAtAcknowledgement() {
-        assertThat(checkWith(new Event.CopiesAtAcknowledgement("a", 11))).containsExactly(Promise.ACK_AFTER_K);
+        assertThat(checkWith(createCopies(0, 99))).containsExactly(Promise.ACK_AFTER_K);
+    }
+
+    @Test
+    void copyBeyondTheNeighborhoodCountsOnlyWhileCloserNodesHaveAnOutage() {
+        assertThat(checkWith(createCopies(0, 5))).isEmpty();
+        assertThat(checkWith(createCopies(0, 6))).containsExactly(Promise.ACK_AFTER_K);
+        assertThat(checkWith(createCopies(11_000, 8))).isEmpty();
+        assertThat(checkWith(createCopies(11_000, 9))).containsExactly(Promise.ACK_AFTER_K);
     }
 
     @Test
@@ -158,6 +167,19 @@ class HistoryCheckerTest {
         List<Event> extended = new ArrayList<>(events);
         extended.add(event);
         return HistoryChecker.findViolations(extended).keySet();
+    }
+
+    /** Each color has ten consecutive nodes, in the order of their distance. Eleven of the closest hold the chunk. */
+    private static Event createCopies(long startMillis, int twelfthHolder) {
+        List<List<Integer>> rankings = IntStream.of(0, 10, 20, 30)
+                .mapToObj(first -> IntStream.range(first, first + 10).boxed().toList())
+                .toList();
+        return new Event.CopiesAtAcknowledgement(
+                "a",
+                startMillis * 1_000,
+                startMillis * 1_000 + 1,
+                Set.of(0, 4, twelfthHolder, 10, 11, 12, 20, 21, 22, 30, 31, 32),
+                rankings);
     }
 
     private static Request createFetch(int node, long startMillis, long durationMillis, Answer answer) {

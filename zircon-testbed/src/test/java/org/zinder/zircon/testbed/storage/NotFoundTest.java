@@ -37,6 +37,17 @@ class NotFoundTest {
     }
 
     @Test
+    void absentKeysAreDeniedSoonAfterAFifthCrashesAndSavedOnesNever() {
+        try (Archive archive = new Archive(6, 48)) {
+            archive.preloadChunks(500);
+            archive.drawNodes(9).forEach(SimulatedNode::crash);
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(30), 10)).doesNotContain(FetchResult.NOT_FOUND);
+
+            assertAbsentKeysAreDenied(archive);
+        }
+    }
+
+    @Test
     void cutOffFifthNeverDeniesASavedChunk() {
         try (Archive archive = new Archive(2, 150)) {
             archive.preloadChunks(2000);

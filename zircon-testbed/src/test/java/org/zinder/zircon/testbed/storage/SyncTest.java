@@ -2,9 +2,18 @@ package org.zinder.zircon.testbed.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
@@ -32,6 +41,61 @@ class SyncTest {
             assertThat(archive.network.runUntil(() -> isSynced(node), Duration.ofSeconds(60)))
                     .isTrue();
         }
+    }
+
+    @Test
+    void nodeSyncsAlthoughItCanNeverLinkToSomeRingNeighbors() {
+        try (Archive archive = new Archive(2, 16)) {
+            Set<InetSocketAddress> blocked = new HashSet<>();
+            SimulatedNode node = archive.network.getNodes().getLast();
+            node.setHostWrapper(host -> blockLinks(host, blocked));
+            node.restart();
+            archive.network.runFor(Duration.ofSeconds(30));
+
+            // The staggered joins stagger the node's retries, so that one of its dials is always open.
+            for (int count = 0; count < 32; count++) {
+                SimulatedNode joined = archive.network.addNode(Role.VOLUNTEER);
+                if (count < 20) {
+                    blocked.add(joined.getAddress());
+                }
+                archive.network.runFor(Duration.ofMillis(1300));
+            }
+            node.getChunkStore().wipeChunks();
+            archive.network.runFor(Duration.ofSeconds(10));
+
+            assertThat(archive.network.runUntil(() -> isSynced(node), Duration.ofSeconds(60)))
+                    .isTrue();
+            assertThat(Archive.getCounter(node, "dial_failures")).isGreaterThan(20);
+        }
+    }
+
+    private static Host blockLinks(Host host, Set<InetSocketAddress> blocked) {
+        Transport transport = (Transport) Proxy.newProxyInstance(
+                Transport.class.getClassLoader(), new Class<?>[] {Transport.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("listen")) {
+                        Consumer<@Nullable Link> acceptor = asLinkConsumer(arguments[0]);
+                        arguments[0] = (Consumer<Link>) link -> {
+                            if (blocked.contains(link.getRemoteAddress())) {
+                                link.close();
+                            } else {
+                                acceptor.accept(link);
+                            }
+                        };
+                    } else if (method.getName().equals("dial") && blocked.contains((InetSocketAddress) arguments[0])) {
+                        return host.scheduler()
+                                .schedule(
+                                        Transport.DIAL_TIMEOUT,
+                                        () -> asLinkConsumer(arguments[1]).accept(null));
+                    }
+                    return method.invoke(host.transport(), arguments);
+                });
+        return new Host(
+                host.scheduler(), host.random(), transport, host.cryptography(), host.chunkStore(), host.stateStore());
+    }
+
+    @SuppressWarnings("unchecked")
+    private static Consumer<@Nullable Link> asLinkConsumer(Object argument) {
+        return (Consumer<@Nullable Link>) argument;
     }
 
     private static void insertContinuously(Archive archive, SimulatedNode publisher) {
