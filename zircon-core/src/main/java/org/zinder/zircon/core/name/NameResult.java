@@ -9,6 +9,8 @@ public sealed interface NameResult {
         NOT_FOUND,
         /** Says nothing about the name. An edition that was being published may still become visible. */
         RETRY_LATER,
+        /** Another publisher of the name is running. As after {@link #RETRY_LATER}, the edition may become visible. */
+        CONTENDED,
         /** The nodes that would hold the edition have no space. */
         NETWORK_FULL,
         /** The name's key has signed a chunk that violates the format. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,23 @@ class NamePublisherTest {
         return results.getFirst();
     }
 
+    private static void publishEdition(
+            SeriesNetwork network, Random random, NamePublisher.Request request, Consumer<NameResult> callback) {
+        runAttempts(network, new NamePublisher(random, request), 8, callback);
+    }
+
+    /** Retries without a delay, which makes attempts overlap more often. */
+    private static void runAttempts(
+            SeriesNetwork network, NamePublisher publisher, int maxCount, Consumer<NameResult> callback) {
+        publisher.startAttempt(network, result -> {
+            if (result == NameResult.Failure.CONTENDED && maxCount > 1) {
+                runAttempts(network, publisher, maxCount - 1, callback);
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+
     /** Adds the bits from {@code bit} to {@code lastBit} to the name's content, one edition each. */
     private static void addBits(
             SeriesNetwork network, Random random, int bit, int lastBit, List<Edition> acknowledged) {
@@ -40,7 +58,7 @@ class NamePublisherTest {
                     : null;
             FileLink content = createContent((base == null ? 0 : base.rootKey().word0()) | 1L << bit);
             NamePublisher.Request request = new NamePublisher.Request(KEY, content, link -> Objects.equals(link, base));
-            NamePublisher.publishEdition(network, random, request, result -> {
+            publishEdition(network, random, request, result -> {
                 if (result instanceof NameResult.Success(NameRecord record)) {
                     acknowledged.add(record.edition());
                 }
@@ -95,7 +113,7 @@ class NamePublisherTest {
         network.savedChunks.add(KEY.signRecord(Kind.EDITIONS, new NameRecord(new Edition(1, createContent(1)), 0)));
         List<NameResult> results = new ArrayList<>();
 
-        NamePublisher.publishEdition(
+        publishEdition(
                 network, random, new NamePublisher.Request(KEY, createContent(2), Objects::isNull), results::add);
         network.runEvents();
 
@@ -109,7 +127,7 @@ class NamePublisherTest {
         SeriesNetwork network = new SeriesNetwork(random);
         for (int number = 1; number <= 2 * SignedChunk.STEP_COUNT + 2; number++) {
             List<NameResult> results = new ArrayList<>();
-            NamePublisher.publishEdition(
+            publishEdition(
                     network, random, new NamePublisher.Request(KEY, createContent(number), _ -> true), results::add);
             network.runEvents();
             network.fetchCount = 0;

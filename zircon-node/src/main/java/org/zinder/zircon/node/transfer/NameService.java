@@ -2,6 +2,7 @@ package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -22,6 +23,8 @@ import org.zinder.zircon.node.transfer.TransferException.Reason;
 public final class NameService {
     /** A fetch gives up after 5 s, which a node that has just started may need for its tunnels. */
     private static final int MAX_RESOLVE_ATTEMPTS = 2;
+
+    private static final Duration CONTENTION_TIMEOUT = Duration.ofSeconds(45);
 
     private final ChunkNetwork network;
     private final EditionCache cache = new EditionCache();
@@ -51,8 +54,16 @@ public final class NameService {
         if (!network.canInsert()) {
             throw TransferException.createNotPublisher();
         }
-        NameResult result =
-                runInSession((session, callback) -> NamePublisher.publishEdition(session, random, request, callback));
+        NamePublisher publisher = new NamePublisher(random, request);
+        long startNanos = System.nanoTime();
+        NameResult result = runInSession(publisher::startAttempt);
+        while (result == Failure.CONTENDED && System.nanoTime() - startNanos < CONTENTION_TIMEOUT.toNanos()) {
+            Blocking.await(() -> {
+                Thread.sleep(publisher.drawRetryDelay());
+                return true;
+            });
+            result = runInSession(publisher::startAttempt);
+        }
         return requireEdition(request.key().getLink(), result, "the edition was not confirmed, but may become visible");
     }
 
@@ -81,6 +92,9 @@ public final class NameService {
                 throw new TransferException(
                         Reason.NOT_FOUND, "the name has no edition yet, or belongs to another network");
             case Failure.RETRY_LATER -> throw new TransferException(Reason.RETRY_LATER, retryMessage);
+            case Failure.CONTENDED ->
+                throw new TransferException(
+                        Reason.RETRY_LATER, "other publishers keep using this name's key; " + retryMessage);
             case Failure.NETWORK_FULL -> throw TransferException.createNetworkFull();
             case Failure.CONFLICT ->
                 throw new TransferException(

@@ -49,8 +49,8 @@ class NameTest {
     private static NameResult publishEdition(Archive archive, SimulatedNode node) {
         NamePublisher.Request request = new NamePublisher.Request(KEY, createContent(archive), _ -> true);
         List<NameResult> results = new ArrayList<>();
-        NamePublisher.publishEdition(
-                node.getProtocolNode().getSharedSession(), archive.network.getRandom(), request, results::add);
+        new NamePublisher(archive.network.getRandom(), request)
+                .startAttempt(node.getProtocolNode().getSharedSession(), results::add);
         archive.network.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(10));
         return results.getFirst();
     }
