@@ -122,6 +122,7 @@ class LauncherProcessTest {
         stallingNode.createContext("/v1/files/", exchange -> {
             exchange.getResponseHeaders().add("Zircon-Kind", "file");
             exchange.getResponseHeaders().add("Zircon-Name", "film.mp4");
+            exchange.getResponseHeaders().add("ETag", "\"1\"");
             exchange.sendResponseHeaders(200, 2000);
             exchange.getResponseBody().write(new byte[1000]);
             exchange.getResponseBody().flush();
