@@ -1,14 +1,17 @@
 package org.zinder.zircon.cli;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.config.SystemPaths;
+import org.zinder.zircon.node.runtime.StatusReport;
 import org.zinder.zircon.node.runtime.ZirconNode;
 
 /** A node that lives until the command's process exits. */
@@ -19,21 +22,24 @@ final class EmbeddedNode {
     private EmbeddedNode() {}
 
     /** Starts a node and waits until it can fetch. Without {@code dataDirectory} it keeps only its color and guards. */
-    static ApiEndpoint start(Path inviteFile, @Nullable Path dataDirectory) throws IOException, InterruptedException {
+    static ApiEndpoint start(Path inviteFile, @Nullable Path dataDirectory, List<InetSocketAddress> addedSeeds)
+            throws IOException, InterruptedException {
         Path statePath = dataDirectory == null
                 ? SystemPaths.getStateHome().resolve("zircon-reader")
                 : new DataDirectory(dataDirectory).getStateFile();
         ZirconNode node = dataDirectory == null
-                ? startReader(inviteFile, statePath)
-                : ZirconNode.start(NodeConfig.createEphemeral(dataDirectory, inviteFile));
+                ? startReader(inviteFile, statePath, addedSeeds)
+                : ZirconNode.start(
+                        NodeConfig.createEphemeral(dataDirectory, inviteFile).withAddedSeeds(addedSeeds));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
         waitUntilReady(node, statePath);
         return node.getApiEndpoint();
     }
 
-    private static ZirconNode startReader(Path inviteFile, Path stateDirectory) throws IOException {
+    private static ZirconNode startReader(Path inviteFile, Path stateDirectory, List<InetSocketAddress> addedSeeds)
+            throws IOException {
         try {
-            return ZirconNode.startReader(inviteFile, stateDirectory);
+            return ZirconNode.startReader(inviteFile, stateDirectory, addedSeeds);
         } catch (FileSystemException e) {
             throw new CommandException(
                     ExitCode.FAILURE,
@@ -45,12 +51,17 @@ final class EmbeddedNode {
 
     private static void waitUntilReady(ZirconNode node, Path statePath) throws InterruptedException {
         long startNanos = System.nanoTime();
-        while (!node.getStatus().ready()) {
+        for (StatusReport status; !(status = node.getStatus()).ready(); ) {
+            if (status.problems().stream().anyMatch(problem -> problem.code().equals("invite_revoked"))) {
+                throw new CommandException(
+                        ExitCode.FAILURE, "the network's authority has revoked this invite; ask for a new one");
+            }
             if (System.nanoTime() - startNanos > JOIN_TIMEOUT.toNanos()) {
                 throw new CommandException(
                         ExitCode.RETRY_LATER,
                         "retry later: could not join the invite's network within " + JOIN_TIMEOUT.toSeconds()
-                                + " s. If that persists while you are online, delete " + statePath
+                                + " s. If the seeds have moved, add --seed HOST:PORT. If it persists while you are online,"
+                                + " delete " + statePath
                                 + " to try other seeds, which shows your address to more nodes");
             }
             Thread.sleep(POLL_INTERVAL);

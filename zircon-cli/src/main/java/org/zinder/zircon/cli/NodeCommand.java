@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -37,6 +38,16 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--invite", paramLabel = "FILE", description = "The invite. Needed on the first start only.")
     @Nullable
     Path inviteFile;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "HOST:PORT",
+            description = "A further seed, if those of the invite have moved. Repeat for more.")
+    void setSeeds(List<String> texts) {
+        if (!texts.isEmpty()) {
+            options.put(ConfigKey.SEED, String.join(",", texts));
+        }
+    }
 
     @Option(names = "--listen", paramLabel = "HOST:PORT", description = "UDP address for links. Default: 0.0.0.0:7477.")
     void setListenAddress(String text) {

@@ -5,13 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.transfer.TransferException;
@@ -33,7 +37,17 @@ abstract class ReadCommand extends TransferCommand {
     @Nullable
     Path inviteFile;
 
+    @Option(
+            names = "--seed",
+            paramLabel = "HOST:PORT",
+            description = "With --invite: a seed to join through, if those of the invite have moved.")
+    List<String> seeds = new ArrayList<>();
+
     final ZirconClient connect() throws IOException, InterruptedException {
+        List<InetSocketAddress> addedSeeds = Addresses.parseSeeds(String.join(",", seeds));
+        if (inviteFile == null && !addedSeeds.isEmpty()) {
+            throw new IllegalArgumentException("--seed needs --invite; for a running node, pass it to 'zircon node'");
+        }
         if (inviteFile == null) {
             return new ZirconClient(dataDirectory.requireEndpoint());
         }
@@ -48,7 +62,7 @@ abstract class ReadCommand extends TransferCommand {
             throw new IllegalArgumentException("--invite must be a reader invite, but " + inviteFile
                     + " is for a ring node; run 'zircon node' with it, then omit --invite here");
         }
-        return new ZirconClient(EmbeddedNode.start(inviteFile, dataDirectory.path));
+        return new ZirconClient(EmbeddedNode.start(inviteFile, dataDirectory.path, addedSeeds));
     }
 
     /** Also true for a damaged link, so that it gets the error of one and is not taken for a word or a path. */

@@ -8,9 +8,12 @@ import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +29,8 @@ import org.zinder.zircon.node.config.ConfigLoader;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.runtime.NodeHooks;
+import org.zinder.zircon.node.runtime.NodeThreads;
 import org.zinder.zircon.node.runtime.ZirconNode;
 
 /** {@code network list}, {@code revoke} and {@code bulletin}, and {@code announce}, as an operator runs them. */
@@ -118,6 +123,59 @@ class BulletinCommandsTest {
 
             assertThat(runSuccessfully("status", "--data-dir", dataDirectory))
                     .containsPattern("Version .*, bulletin 3");
+        }
+    }
+
+    @Test
+    void revokedPublisherIsLockedOutAndTheOtherPublishesWithItsNewInvite() throws Exception {
+        List<ZirconNode> nodes = new ArrayList<>();
+        try (NodeThreads threads = new NodeThreads(2);
+                AutoCloseable _ = () -> nodes.forEach(ZirconNode::close)) {
+            nodes.add(ZirconNode.start(createConfig(mintInvite("volunteer"), Map.of()), threads, NodeHooks.NONE));
+            // The seed in the invites never answers.
+            Map<ConfigKey, String> options =
+                    Map.of(ConfigKey.SEED, Addresses.format(nodes.getFirst().getListenAddress()));
+            List<NodeConfig> configs = new ArrayList<>();
+            for (int index = 0; index < 19; index++) {
+                configs.add(createConfig(mintInvite(index < 2 ? "publisher" : "volunteer"), options));
+                nodes.add(ZirconNode.start(configs.getLast(), threads, NodeHooks.NONE));
+            }
+            ZirconNode leaked = nodes.get(1);
+            ZirconNode outdated = nodes.get(2);
+            Path publisherDirectory = configs.get(1).dataDirectory();
+            waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().ready()));
+            Path content = Files.writeString(directory.resolve("before.txt"), "before");
+            String oldLink = runSuccessfully(
+                    "put", content, "--data-dir", configs.getFirst().dataDirectory());
+
+            assertThat(runSuccessfully(
+                            "network", "revoke", authority, configs.getFirst().inviteFile()))
+                    .isEqualTo(configs.get(1).inviteFile().toString());
+            runSuccessfully("network", "bulletin", authority, "-o", bulletin);
+            runSuccessfully(
+                    "announce", bulletin, "--data-dir", configs.getLast().dataDirectory());
+            waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().bulletinSequence() == 2)
+                    && leaked.getStatus().links().routing() == 0);
+
+            assertThat(leaked.getStatus().problems().getFirst().code()).isEqualTo("invite_revoked");
+            assertThat(outdated.getStatus().problems().getFirst().code()).isEqualTo("stamp_key_replaced");
+            runCommand("put", content, "--data-dir", publisherDirectory).assertFailure(1, "current stamp key");
+            outdated.close();
+            nodes.add(ZirconNode.start(configs.get(1), threads, NodeHooks.NONE));
+            waitUntil(() -> nodes.getLast().getStatus().ready());
+            runSuccessfully(
+                    "put",
+                    Files.writeString(directory.resolve("after.txt"), "after"),
+                    "--data-dir",
+                    publisherDirectory);
+            runSuccessfully("get", oldLink, "-o", directory.resolve("copy.txt"), "--data-dir", publisherDirectory);
+            assertThat(directory.resolve("copy.txt")).hasContent("before");
+        }
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(50);
         }
     }
 

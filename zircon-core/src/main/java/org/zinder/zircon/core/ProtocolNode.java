@@ -34,6 +34,7 @@ import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.ring.Ring;
+import org.zinder.zircon.core.ring.SeedList;
 import org.zinder.zircon.core.routing.Destination;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.storage.Storage;
@@ -56,6 +57,7 @@ public final class ProtocolNode {
     private final Alarm saveAlarm;
     private final PeerTable peers;
     private final Router router;
+    private final SeedList seeds;
     private final Ring ring;
     private final Storage storage;
     private final Tunnels tunnels;
@@ -77,8 +79,9 @@ public final class ProtocolNode {
         this.bulletins = new BulletinGossip(host, peers, this::applyBulletin);
         this.router = new Router(host, peers, this::getNetworkSize, settings, wiring, counters);
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
-        this.ring = new Ring(host, peers, dialer, router, settings.seeds(), savedSizeHistory, wiring);
         this.storage = new Storage(host, settings, ring, peers, dialer, router::routeFromExit, counters);
+        this.seeds = new SeedList(settings);
+        this.ring = new Ring(host, peers, dialer, router, seeds, savedSizeHistory, wiring);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
     }
@@ -167,6 +170,7 @@ public final class ProtocolNode {
     }
 
     private void applyBulletin(Bulletin bulletin) {
+        seeds.replaceSeeds(bulletin.seeds(), bulletin);
         ring.startSizeEpoch(bulletin.statedSize());
         saveAlarm.runWithin(0);
     }

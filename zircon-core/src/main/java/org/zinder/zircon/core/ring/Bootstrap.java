@@ -51,7 +51,7 @@ final class Bootstrap {
     private final PeerTable peers;
     private final Dialer dialer;
     private final Router router;
-    private final List<InetSocketAddress> seeds;
+    private final SeedList seeds;
     private final Consumer<List<Contact>> contactConsumer;
     private final BooleanSupplier intact;
     private final Alarm alarm;
@@ -70,7 +70,7 @@ final class Bootstrap {
             PeerTable peers,
             Dialer dialer,
             Router router,
-            List<InetSocketAddress> seeds,
+            SeedList seeds,
             Consumer<List<Contact>> contactConsumer,
             BooleanSupplier intact) {
         this.host = host;
@@ -88,7 +88,9 @@ final class Bootstrap {
 
     void start(List<Contact> knownPeers) {
         knownPeers.forEach(this::remember);
-        nextSeedIndex = host.random().nextInt(Math.max(1, seeds.size()));
+        nextSeedIndex = seeds.hasAddedSeeds()
+                ? -1
+                : host.random().nextInt(Math.max(1, seeds.listAddresses().size()));
         runRound();
     }
 
@@ -154,9 +156,10 @@ final class Bootstrap {
 
     private void dialSeeds(int count) {
         linkedSeeds.values().removeIf(Peer::isClosed);
-        for (int remaining = Math.min(count, seeds.size()); remaining > 0; remaining--) {
-            nextSeedIndex = (nextSeedIndex + 1) % seeds.size();
-            InetSocketAddress seed = seeds.get(nextSeedIndex);
+        List<InetSocketAddress> addresses = seeds.listAddresses();
+        for (int remaining = Math.min(count, addresses.size()); remaining > 0; remaining--) {
+            nextSeedIndex = (nextSeedIndex + 1) % addresses.size();
+            InetSocketAddress seed = addresses.get(nextSeedIndex);
             if (findLinkedSeed(seed) instanceof Peer peer) {
                 enterThrough(peer);
             } else if (dialedSeeds.add(seed)) {

@@ -46,7 +46,7 @@ final class ConfinedBootstrap {
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
-    private final List<Seed> seeds;
+    private final SeedList seeds;
     private final Runnable stateListener;
     private final Alarm alarm;
     private final Backoff backoff;
@@ -58,7 +58,7 @@ final class ConfinedBootstrap {
     private int failedRoundCount;
 
     /** {@code stateListener} runs after a change of {@link #getEntrySeed}. */
-    ConfinedBootstrap(Host host, PeerTable peers, Dialer dialer, List<Seed> seeds, Runnable stateListener) {
+    ConfinedBootstrap(Host host, PeerTable peers, Dialer dialer, SeedList seeds, Runnable stateListener) {
         this.host = host;
         this.peers = peers;
         this.dialer = dialer;
@@ -75,12 +75,6 @@ final class ConfinedBootstrap {
         if (!colorPending) {
             alarm.runWithin(state.guards().isEmpty() ? Duration.ZERO : MIN_ROUND_INTERVAL);
             return;
-        }
-        List<Seed> identified =
-                seeds.stream().filter(seed -> seed.identity() != null).toList();
-        if (entrySeed == null && !identified.isEmpty()) {
-            // A silent seed has her address too, so the choice must outlast this process.
-            entrySeed = identified.get(host.random().nextInt(identified.size()));
         }
         applyEntryColor();
         runRound();
@@ -118,6 +112,7 @@ final class ConfinedBootstrap {
             return;
         }
         if (openSeedDialCount == 0) {
+            updateEntrySeed();
             List<Seed> candidates = new ArrayList<>(listDialableSeeds());
             Collections.shuffle(candidates, host.random());
             dialSeeds(new ArrayDeque<>(candidates), 1);
@@ -131,14 +126,28 @@ final class ConfinedBootstrap {
         alarm.runWithin(MIN_ROUND_INTERVAL.plus(backoff.nextDelay()));
     }
 
+    private void updateEntrySeed() {
+        if (entrySeed != null && seeds.isObsolete(entrySeed, colorPending)) {
+            entrySeed = null;
+        }
+        List<Seed> identified = seeds.getEntryCandidates().stream()
+                .filter(seed -> seed.identity() != null)
+                .toList();
+        if (colorPending && entrySeed == null && !identified.isEmpty()) {
+            // A silent seed has her address too, so the choice must outlast this process.
+            entrySeed = identified.get(host.random().nextInt(identified.size()));
+            applyEntryColor();
+        }
+    }
+
     /** If another member than the listed one answered at the entry seed, the other listed colors may be wrong too. */
     private List<Seed> listDialableSeeds() {
-        Stream<Seed> ofOwnColor =
-                seeds.stream().filter(seed -> seed.hasColor(peers.getSelf().color()));
+        Stream<Seed> ofOwnColor = seeds.getAuthoritySeeds().stream()
+                .filter(seed -> seed.hasColor(peers.getSelf().color()));
         if (!(entrySeed instanceof Seed entry)) {
-            return colorPending ? seeds : ofOwnColor.toList();
+            return colorPending ? seeds.getEntryCandidates() : ofOwnColor.toList();
         }
-        boolean contradicted = seeds.stream()
+        boolean contradicted = seeds.getAuthoritySeeds().stream()
                 .anyMatch(seed ->
                         seed.identity() != null && seed.address().equals(entry.address()) && !seed.equals(entry));
         return contradicted

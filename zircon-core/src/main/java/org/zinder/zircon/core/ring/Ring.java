@@ -48,7 +48,7 @@ public final class Ring implements RingView {
             PeerTable peers,
             Dialer dialer,
             Router router,
-            List<Seed> seeds,
+            SeedList seeds,
             SizeHistory savedSizeHistory,
             Listener listener) {
         this.peers = peers;
@@ -56,14 +56,8 @@ public final class Ring implements RingView {
         this.networkSize = new NetworkSize(host, peers, savedSizeHistory, this::notifyChanged);
         this.ringLinks = new RingLinks(host, peers, dialer, this::onNeighborsChanged, this::rememberLostNeighbor);
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
-        this.bootstrap = new Bootstrap(
-                host,
-                peers,
-                dialer,
-                router,
-                seeds.stream().map(Seed::address).toList(),
-                ringLinks::offerContacts,
-                networkSize::isIntact);
+        this.bootstrap =
+                new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, networkSize::isIntact);
         this.confinedBootstrap = new ConfinedBootstrap(host, peers, dialer, seeds, listener::onEntrySeedChanged);
         this.ownContact = new OwnContact(host, peers);
         this.guardDirectory = new GuardDirectory(host, peers, router, confinedBootstrap::rememberVerified);

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.config;
 
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -9,6 +10,7 @@ import java.util.regex.Pattern;
 public final class Addresses {
     private static final Pattern HOST_AND_PORT =
             Pattern.compile("(?:\\[(?<ipv6>[0-9a-fA-F:.]{2,45})]|(?<host>[\\w.-]{1,253})):(?<port>\\d{1,5})");
+    private static final Pattern LIST_ELEMENT = Pattern.compile("[^,\\s]+");
     private static final int MAX_PORT = 65_535;
 
     private Addresses() {}
@@ -22,6 +24,19 @@ public final class Addresses {
         }
         String host = matcher.group("ipv6") != null ? matcher.group("ipv6") : matcher.group("host");
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(matcher.group("port")));
+    }
+
+    /** Parses a list of unresolved addresses to dial, separated by commas or spaces. */
+    public static List<InetSocketAddress> parseSeeds(String text) {
+        List<InetSocketAddress> seeds = LIST_ELEMENT
+                .matcher(text)
+                .results()
+                .map(element -> parseUnresolved(element.group()))
+                .toList();
+        if (seeds.stream().anyMatch(seed -> seed.getPort() == 0)) {
+            throw new ConfigException("the port of a seed must be between 1 and " + MAX_PORT + ", got 0");
+        }
+        return seeds;
     }
 
     /** Parses {@code text} and resolves its host. */

@@ -38,7 +38,8 @@ public final class ConfigLoader {
                 parseValue(settings, ConfigKey.STORAGE, ConfigLoader::parseStorage),
                 parseValue(settings, ConfigKey.UPLOAD_LIMIT, ConfigLoader::parseUploadLimit),
                 parseValue(settings, ConfigKey.PATH_CACHE, ConfigLoader::parsePathCache),
-                parseValue(settings, ConfigKey.PORT_MAPPING, ConfigLoader::parsePortMapping));
+                parseValue(settings, ConfigKey.PORT_MAPPING, ConfigLoader::parsePortMapping),
+                parseValue(settings, ConfigKey.SEED, Addresses::parseSeeds));
     }
 
     /** Records the options in a new {@code config.toml}, so that a later start without them keeps the same limits. */

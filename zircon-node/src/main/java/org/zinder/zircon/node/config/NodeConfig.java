@@ -3,6 +3,7 @@ package org.zinder.zircon.node.config;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param apiAddress the TCP address of the HTTP API, on loopback
  * @param storageBytes the disk quota for chunks, which a reader ignores
  * @param mapsPort whether to ask the router, by UPnP, to forward the port of {@code listenAddress}
+ * @param addedSeeds seeds to dial besides those of the invite
  */
 public record NodeConfig(
         Path dataDirectory,
@@ -22,7 +24,8 @@ public record NodeConfig(
         long storageBytes,
         int uploadBytesPerSecond,
         int pathCacheBytes,
-        boolean mapsPort) {
+        boolean mapsPort,
+        List<InetSocketAddress> addedSeeds) {
 
     /** The {@code uploadBytesPerSecond} with which the node uses nearly all of its measured uplink. */
     public static final int NO_UPLOAD_LIMIT = 0;
@@ -49,7 +52,21 @@ public record NodeConfig(
                 storageBytes,
                 uploadBytesPerSecond,
                 Math.toIntExact(Units.parseBytes(ConfigKey.PATH_CACHE.getDefaultValue())),
-                false);
+                false,
+                List.of());
+    }
+
+    public NodeConfig withAddedSeeds(List<InetSocketAddress> seeds) {
+        return new NodeConfig(
+                dataDirectory,
+                inviteFile,
+                listenAddress,
+                apiAddress,
+                storageBytes,
+                uploadBytesPerSecond,
+                pathCacheBytes,
+                mapsPort,
+                seeds);
     }
 
     static InetSocketAddress requireLoopback(InetSocketAddress apiAddress) {

@@ -5,6 +5,7 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.zinder.zircon.core.ProtocolNode;
@@ -67,6 +68,7 @@ public final class ZirconNode implements AutoCloseable {
         // The seeds stay unresolved, so that each dial looks up a seed's current address.
         NodeSettings settings = new NodeSettings(
                         invite.getMember(), invite.getSeedsWithIdentities(), invite.getReplicaCount())
+                .withAddedSeeds(config.addedSeeds())
                 .withPathCacheBytes(config.pathCacheBytes());
         protocol = loop.callAndWait(() -> new ProtocolNode(hooks.hostWrapper().apply(host), settings));
         chunkNetwork = new LocalChunkNetwork(
@@ -100,10 +102,11 @@ public final class ZirconNode implements AutoCloseable {
     }
 
     /** Starts a reader without a data directory. It keeps its color and guards in {@code stateDirectory}, which other processes may share. */
-    public static ZirconNode startReader(Path inviteFile, Path stateDirectory) throws IOException {
+    public static ZirconNode startReader(Path inviteFile, Path stateDirectory, List<InetSocketAddress> addedSeeds)
+            throws IOException {
         ResourceStack resources = new ResourceStack();
         return start(
-                NodeConfig.createEphemeral(stateDirectory, inviteFile),
+                NodeConfig.createEphemeral(stateDirectory, inviteFile).withAddedSeeds(addedSeeds),
                 NodeFiles::openReaderState,
                 resources.push(new NodeThreads(1)),
                 NodeHooks.NONE,

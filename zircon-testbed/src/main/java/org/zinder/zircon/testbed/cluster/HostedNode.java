@@ -29,7 +29,8 @@ record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
                 settings.storageBytes(),
                 Math.toIntExact(settings.uploadBytesPerSecond()),
                 Math.toIntExact(settings.pathCacheBytes()),
-                false);
+                false,
+                List.of());
         AtomicBoolean disconnected = new AtomicBoolean();
         NodeHooks hooks =
                 new NodeHooks(List.of(network.createHandler(address, disconnected::get)), UnaryOperator.identity());

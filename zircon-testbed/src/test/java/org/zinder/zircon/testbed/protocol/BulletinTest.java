@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
@@ -16,6 +17,7 @@ import org.zinder.zircon.core.message.BulletinMessage;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -84,6 +86,35 @@ class BulletinTest {
             assertThat(network.getNodes()).allMatch(node -> getSequence(node) == 1);
             assertThat(network.drainStatistics().getMessageCountByType().get("BulletinCopy"))
                     .isBetween(48L, 60L);
+        }
+    }
+
+    @Test
+    void bulletinReplacesTheSeedsAndAnAddedSeedRescuesAnOldInvite() {
+        try (SimulatedNetwork network = Networks.startNetwork(4, NetworkProfile.REFERENCE, 32)) {
+            List<SimulatedNode> oldSeeds = List.copyOf(network.getNodes().subList(0, SimulatedNetwork.SEED_COUNT));
+            SimulatedNode newSeed = network.getNodes().get(10);
+            Opaque bulletin = signBulletin(Bulletin.INITIAL
+                    .createSuccessor()
+                    .withSeeds(List.of(new Seed(newSeed.getAddress(), Seed.Identity.of(newSeed.getMember())))));
+            newSeed.getProtocolNode().announceBulletin(bulletin);
+            oldSeeds.forEach(SimulatedNode::crash);
+            List<SimulatedNode> joiners = Stream.of(Role.READER, Role.VOLUNTEER, Role.READER, Role.VOLUNTEER)
+                    .map(network::createNode)
+                    .toList();
+            for (SimulatedNode joiner : joiners) {
+                joiner.setIdentifiedSeeds(oldSeeds);
+                joiner.start();
+            }
+            network.runFor(SPREAD_TIMEOUT);
+            assertThat(network.getUnreadyNodes()).isEqualTo(joiners);
+
+            joiners.subList(0, 2).forEach(node -> node.getProtocolNode().announceBulletin(bulletin));
+            network.setSettingsOperator(settings -> settings.withAddedSeeds(List.of(newSeed.getAddress())));
+            joiners.subList(2, 4).forEach(SimulatedNode::restart);
+            network.runUntilReady(Networks.JOIN_TIMEOUT);
+
+            assertThat(joiners).allMatch(node -> getSequence(node) == 1);
         }
     }
 

@@ -29,6 +29,15 @@ class SimulationTest {
     }
 
     @Test
+    void revokedNodeLosesItsLinksAndTheOldStampKeyItsInserts() {
+        SimulationReport report = runOnFortyNodes(Scenario.REVOCATION, Duration.ofMinutes(4));
+
+        assertThat(report.revocation().linkSeconds()).isBetween(1L, 60L);
+        assertThat(report.revocation().storedInsertCount()).isBetween(5, 20);
+        assertThat(report.hasViolation()).isFalse();
+    }
+
+    @Test
     void sharedCoresGiveEqualReportsAtAnyThreadCountAndFailWithAllTheirNodes() {
         SimulationReport report = runOnSharedCores(1);
 
@@ -112,6 +121,24 @@ class SimulationTest {
                         StorageModel.DEFAULT,
                         HostModel.DEDICATED,
                         threadCount),
+                _ -> {});
+    }
+
+    private static SimulationReport runOnFortyNodes(Scenario scenario, Duration duration) {
+        return runSimulation(
+                new SimulationOptions(
+                        scenario,
+                        40,
+                        duration,
+                        Duration.ofSeconds(30),
+                        1,
+                        NetworkProfile.REFERENCE,
+                        ChurnModel.RETURNING,
+                        10,
+                        UnaryOperator.identity(),
+                        LoadMix.ARCHIVE,
+                        HostModel.DEDICATED,
+                        1),
                 _ -> {});
     }
 

@@ -1,0 +1,60 @@
+package org.zinder.zircon.core.ring;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.model.TrustPolicy;
+
+/** The seeds of the invite or of the newest bulletin, and those that the user has added. */
+public final class SeedList {
+    private final List<Seed> addedSeeds;
+    private List<Seed> authoritySeeds;
+    private @Nullable TrustPolicy bulletinPolicy;
+
+    public SeedList(NodeSettings settings) {
+        this.addedSeeds = settings.addedSeeds().stream()
+                .map(address -> new Seed(address, null))
+                .toList();
+        this.authoritySeeds = settings.seeds();
+    }
+
+    /** Applies the {@code seeds} of a bulletin, unless it has none. */
+    public void replaceSeeds(List<Seed> seeds, TrustPolicy policy) {
+        authoritySeeds = seeds.isEmpty() ? authoritySeeds : seeds;
+        bulletinPolicy = policy;
+    }
+
+    List<Seed> getAuthoritySeeds() {
+        return authoritySeeds;
+    }
+
+    List<InetSocketAddress> listAddresses() {
+        return Stream.concat(addedSeeds.stream(), authoritySeeds.stream())
+                .map(Seed::address)
+                .distinct()
+                .toList();
+    }
+
+    boolean hasAddedSeeds() {
+        return !addedSeeds.isEmpty();
+    }
+
+    /** The seeds that a reader without a color chooses from. A user adds seeds because the others are gone. */
+    List<Seed> getEntryCandidates() {
+        return hasAddedSeeds() ? addedSeeds : authoritySeeds;
+    }
+
+    /** Whether a reader must give up {@code entrySeed}. {@code isSilent} means that it has never answered her. */
+    boolean isObsolete(Seed entrySeed, boolean isSilent) {
+        if (isSilent && hasAddedSeeds()) {
+            return !addedSeeds.contains(new Seed(entrySeed.address(), null));
+        }
+        return bulletinPolicy != null
+                && (!listAddresses().contains(entrySeed.address())
+                        || (entrySeed.identity() instanceof Seed.Identity identity
+                                && bulletinPolicy.isRevoked(identity.id())));
+    }
+}
