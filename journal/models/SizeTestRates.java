@@ -38,7 +38,7 @@ public class SizeTestRates {
                 try (SimulatedNetwork network = new SimulatedNetwork(run / 2, profile)) {
                     List<SimulatedNode> ring = buildNetwork(network, nodeCount, run / 2 % 2 == 1);
                     Map<SimulatedNode, Integer> peakByNode = new HashMap<>();
-                    ring.forEach(node -> peakByNode.put(node, node.getStateStore().load().networkSizePeak()));
+                    ring.forEach(node -> peakByNode.put(node, node.getStateStore().load().sizeHistory().peak()));
                     synchronized (estimates) {
                         ring.forEach(node -> estimates.add((double) getStatus(node).networkSize() / ring.size()));
                         ring.forEach(node -> peaks.add((double) peakByNode.get(node) / ring.size()));

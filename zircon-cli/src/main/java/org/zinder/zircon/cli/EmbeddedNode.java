@@ -11,7 +11,6 @@ import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.config.SystemPaths;
-import org.zinder.zircon.node.runtime.StatusReport;
 import org.zinder.zircon.node.runtime.ZirconNode;
 
 /** A node that lives until the command's process exits. */
@@ -51,8 +50,9 @@ final class EmbeddedNode {
 
     private static void waitUntilReady(ZirconNode node, Path statePath) throws InterruptedException {
         long startNanos = System.nanoTime();
-        for (StatusReport status; !(status = node.getStatus()).ready(); ) {
-            if (status.problems().stream().anyMatch(problem -> problem.code().equals("invite_revoked"))) {
+        while (!node.getStatus().ready()) {
+            if (node.getStatus().problems().stream()
+                    .anyMatch(problem -> problem.code().equals("invite_revoked"))) {
                 throw new CommandException(
                         ExitCode.FAILURE, "the network's authority has revoked this invite; ask for a new one");
             }

@@ -79,9 +79,9 @@ public final class ProtocolNode {
         this.bulletins = new BulletinGossip(host, peers, this::applyBulletin);
         this.router = new Router(host, peers, this::getNetworkSize, settings, wiring, counters);
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
-        this.storage = new Storage(host, settings, ring, peers, dialer, router::routeFromExit, counters);
         this.seeds = new SeedList(settings);
         this.ring = new Ring(host, peers, dialer, router, seeds, savedSizeHistory, wiring);
+        this.storage = new Storage(host, settings, ring, peers, dialer, router::routeFromExit, counters);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
     }

@@ -3,6 +3,7 @@ package org.zinder.zircon.core.message;
 import java.util.List;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /** An answer to a {@link StorageQuery}. */
@@ -10,6 +11,9 @@ public sealed interface StorageAnswer extends Answer {
     record Stored() implements StorageAnswer {}
 
     record Copy(StampedChunk stampedChunk) implements StorageAnswer {}
+
+    /** The sender's signed statement that it holds a chunk. */
+    record PossessionProof(Opaque proof) implements StorageAnswer {}
 
     /** The repair upload queue is full. */
     record Busy() implements StorageAnswer {}

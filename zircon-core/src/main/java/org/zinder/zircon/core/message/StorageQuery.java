@@ -16,6 +16,9 @@ public sealed interface StorageQuery extends Query {
     /** As {@link Probe}, but the receiver reads and hashes its copy first, so a corrupt one does not count. */
     record Verify(ChunkKey key) implements StorageQuery {}
 
+    /** The answer is a {@link StorageAnswer.PossessionProof}, or {@code UNKNOWN} without a copy. */
+    record ProvePossession(ChunkKey key) implements StorageQuery {}
+
     /** Part of a fetch. The answer is {@link FetchResult.Found}, or {@code UNKNOWN} without a copy. */
     record Read(ChunkKey key) implements StorageQuery {}
 

@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.repair;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class ListedKeys {
     /** Adjacent keys mostly have the same holders, and share one instance. */
     private final Map<NodeSet, NodeSet> distinctHolderSets = new HashMap<>();
 
+    private final BitSet provenSavedIndexes = new BitSet(0);
     private boolean truncated;
 
     ListedKeys(NeighborView view, long origin) {
@@ -33,13 +35,26 @@ final class ListedKeys {
     }
 
     /** Keys are added clockwise from the origin. {@code holders} refers to this list's view. */
-    void addKey(ChunkKey key, NodeSet holders) {
+    void addKey(ChunkKey key, NodeSet holders, boolean provenSaved) {
         if (keys.size() == MAX_KEY_COUNT) {
             truncated = true;
             return;
         }
         holderSets.add(distinctHolderSets.computeIfAbsent(holders, _ -> holders));
+        provenSavedIndexes.set(keys.size(), provenSaved);
         keys.add(key);
+    }
+
+    /** Whether two nodes have listed {@code key} at once, now or earlier. */
+    boolean isProvenSaved(ChunkKey key) {
+        for (int index = findLowerBound(key.getLocation());
+                index < keys.size() && keys.get(index).getLocation() == key.getLocation();
+                index++) {
+            if (keys.get(index).equals(key)) {
+                return provenSavedIndexes.get(index);
+            }
+        }
+        return false;
     }
 
     boolean isListed(long location) {

@@ -242,7 +242,8 @@ final class Puller {
         }
 
         private void onAnswer(Answer answer) {
-            if (answer instanceof StorageAnswer.Copy(StampedChunk copy) && isAuthentic(copy)) {
+            if (answer instanceof StorageAnswer.Copy(StampedChunk copy)
+                    && (hasCurrentStamp(copy) || (task.provenSaved && hasRetiredStamp(copy)))) {
                 health.recordDelivery(source);
                 listener.writeChunk(copy, this::onWritten);
                 return;
@@ -257,14 +258,21 @@ final class Puller {
             finishWithoutTransfer();
         }
 
-        private boolean isAuthentic(StampedChunk copy) {
+        private boolean hasRetiredStamp(StampedChunk copy) {
+            return copy.getKey().equals(task.key)
+                    && context.host().cryptography().verifyRetiredStamp(task.key, copy.stamp());
+        }
+
+        private boolean hasCurrentStamp(StampedChunk copy) {
             return copy.getKey().equals(task.key)
                     && context.host().cryptography().verifyStamp(task.key, copy.stamp());
         }
 
         private void recordFailure(Answer answer) {
             context.counters().increment(Counters.Event.REPAIR_PULL_FAILURES);
-            if (answer instanceof FetchResult.RetryLater) {
+            // A retired stamp is no proof of a lie: the source may hold the last copy of a saved chunk.
+            if (answer instanceof FetchResult.RetryLater
+                    || (answer instanceof StorageAnswer.Copy(StampedChunk copy) && hasRetiredStamp(copy))) {
                 health.postpone(source, FAILURE_DELAY_NANOS);
             } else if (!(answer instanceof KeyState)) {
                 health.quarantine(source);

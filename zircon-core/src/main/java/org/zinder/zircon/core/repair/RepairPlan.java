@@ -31,15 +31,16 @@ final class RepairPlan {
     }
 
     /** Every node applies the same rule to the same holders, so no message is needed to select who pulls. */
-    void addMissingKey(ChunkKey key, NodeSet holders) {
+    void addMissingKey(ChunkKey key, NodeSet holders, boolean provenSaved) {
         long location = key.getLocation();
-        listedKeys.addKey(key, holders);
+        listedKeys.addKey(key, holders, provenSaved);
         Placement placement = view.getPlacement(location);
         NodeSet recipients = lazy ? placement.selectRepairRecipients(holders, excludedNodes) : placement.getRepairSet();
         if (recipients.contains(NeighborView.SELF_INDEX)) {
             tasks.add(new PullTask(
                     key,
                     holders,
+                    provenSaved,
                     placement.getPullPriority(NeighborView.SELF_INDEX, holders, recipients),
                     holders.size() <= view.getReplicaCount() / 3,
                     Locations.getDistance(view.getSelf().getLocation(), location)));

@@ -11,6 +11,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -27,6 +28,7 @@ final class ReplicaHandoff {
 
     private final RepairContext context;
     private final RemoteCounter remoteCounter;
+    private final PossessionProofs proofs;
     private final KeySweep sweep;
     private final Alarm alarm;
     private final Backoff retryBackoff;
@@ -40,6 +42,7 @@ final class ReplicaHandoff {
     ReplicaHandoff(RepairContext context) {
         this.context = context;
         this.remoteCounter = new RemoteCounter(context);
+        this.proofs = new PossessionProofs(context);
         this.sweep = new KeySweep(context, BATCH_SIZE, this::checkKey);
         this.alarm = context.createAlarm(this::startSweep);
         this.retryBackoff = new Backoff(
@@ -126,11 +129,16 @@ final class ReplicaHandoff {
                 completion.run();
                 return;
             }
-            context.counters().increment(Counters.Event.HANDED_BACK_CHUNKS);
-            // The next sweep counts again, so a false acknowledgement has no effect. A random color avoids its sender.
+            // The next sweep counts again, so a false acknowledgement has no effect.
             failed = true;
-            Color color = Color.ALL.get(context.host().random().nextInt(Color.COUNT));
-            context.router().route(new Operation.Insert(stored), ColorSet.of(color), _ -> completion.run());
+            proofs.attachIfNeeded(stored, admissible -> routeInsert(admissible, completion), completion);
         });
+    }
+
+    /** A random color avoids a coordinator that has acknowledged falsely. */
+    private void routeInsert(StampedChunk chunk, Runnable completion) {
+        context.counters().increment(Counters.Event.HANDED_BACK_CHUNKS);
+        Color color = Color.ALL.get(context.host().random().nextInt(Color.COUNT));
+        context.router().route(new Operation.Insert(chunk), ColorSet.of(color), _ -> completion.run());
     }
 }

@@ -3,6 +3,7 @@ package org.zinder.zircon.core.storage;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.insert.StampAdmission;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.StorageAnswer;
@@ -30,14 +31,16 @@ final class QueryHandler {
     private final Host host;
     private final ViewTracker views;
     private final Repair repair;
+    private final StampAdmission stamps;
     private final Counters counters;
     private int openReadCount;
     private int openWriteCount;
 
-    QueryHandler(Host host, ViewTracker views, Repair repair, Counters counters) {
+    QueryHandler(Host host, ViewTracker views, Repair repair, StampAdmission stamps, Counters counters) {
         this.host = host;
         this.views = views;
         this.repair = repair;
+        this.stamps = stamps;
         this.counters = counters;
     }
 
@@ -65,7 +68,7 @@ final class QueryHandler {
     }
 
     boolean verifyStamp(StampedChunk stampedChunk) {
-        boolean valid = host.cryptography().verifyStamp(stampedChunk.getKey(), stampedChunk.stamp());
+        boolean valid = stamps.admitsChunk(stampedChunk);
         if (!valid) {
             counters.increment(Counters.Event.INVALID_STAMPS);
         }
@@ -90,6 +93,21 @@ final class QueryHandler {
         // An eviction may end between the read and its callback.
         KeyState storedState = getStoredKeyState(key);
         readChunk(key, answer -> callback.accept(answer instanceof FetchResult.Found ? storedState : answer));
+    }
+
+    /** A signature is evidence that others can be shown, so only a chunk whose handoff needs one gets it. */
+    void provePossession(ChunkKey key, Consumer<Answer> callback) {
+        if (tryStartRead(callback)) {
+            host.chunkStore().read(key, stored -> {
+                openReadCount--;
+                repair.checkStoreFaults();
+                callback.accept(
+                        stored != null && host.cryptography().verifyRetiredStamp(key, stored.stamp())
+                                ? new StorageAnswer.PossessionProof(
+                                        host.cryptography().signPossession(key))
+                                : KeyState.UNKNOWN);
+            });
+        }
     }
 
     void readChunk(ChunkKey key, Consumer<Answer> callback) {

@@ -10,6 +10,7 @@ import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.insert.InsertAdmission;
+import org.zinder.zircon.core.insert.StampAdmission;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.link.Peer;
@@ -67,7 +68,8 @@ public final class Storage {
         RepairContext context = new RepairContext(host, settings.repairPolicy(), views, client, router, counters);
         this.repair = new Repair(context);
         this.uploader = new Uploader(context);
-        this.handler = new QueryHandler(host, views, repair, counters);
+        this.handler = new QueryHandler(
+                host, views, repair, new StampAdmission(host.cryptography(), ring::getNetworkSize), counters);
         this.inserts = new InsertAdmission(host, views, client, counters);
         this.space = new SpaceEstimator(host, peers, views);
     }
@@ -206,6 +208,7 @@ public final class Storage {
             case StorageQuery.Store(StampedChunk stampedChunk) ->
                 handler.storeChunk(stampedChunk, local, callback.andThen(_ -> space.refreshIfOutdated()));
             case StorageQuery.GetSpace() -> callback.accept(space.getLocalSpace());
+            case StorageQuery.ProvePossession(ChunkKey key) -> handler.provePossession(key, callback);
             case StorageQuery.Probe(ChunkKey key) -> handler.probeKey(key, callback);
             case StorageQuery.Verify(ChunkKey key) -> handler.verifyCopy(key, callback);
             case StorageQuery.Read(ChunkKey key) -> handler.readChunk(key, callback);

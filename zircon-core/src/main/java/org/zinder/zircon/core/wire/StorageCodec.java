@@ -10,6 +10,7 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.model.StorageRange;
 
@@ -24,6 +25,7 @@ final class StorageCodec {
     private static final int READ_NEWER = 20;
     private static final int LIST_NODES = 7;
     private static final int GET_SPACE = 8;
+    private static final int PROVE_POSSESSION = 12;
 
     private static final int STORED = 1;
     private static final int COPY = 2;
@@ -31,6 +33,7 @@ final class StorageCodec {
     private static final int KEY_STATE = 4;
     private static final int COMPARISON = 5;
     private static final int SPACE = 6;
+    private static final int POSSESSION_PROOF = 12;
 
     private static final int RANGE = 1;
 
@@ -41,6 +44,8 @@ final class StorageCodec {
             case StorageQuery.Store(StampedChunk chunk) ->
                 writer.writeByte(STORE).writeStampedChunk(chunk);
             case StorageQuery.Verify(ChunkKey key) -> writer.writeByte(VERIFY).writeKey(key);
+            case StorageQuery.ProvePossession(ChunkKey key) ->
+                writer.writeByte(PROVE_POSSESSION).writeKey(key);
             case StorageQuery.Probe(ChunkKey key) -> writer.writeByte(PROBE).writeKey(key);
             case StorageQuery.Read(ChunkKey key) -> writer.writeByte(READ).writeKey(key);
             case StorageQuery.ReadNewer(ChunkKey seriesKey, long version) ->
@@ -59,6 +64,7 @@ final class StorageCodec {
         return switch (tag) {
             case STORE -> new StorageQuery.Store(reader.readStampedChunk());
             case VERIFY -> new StorageQuery.Verify(reader.readKey());
+            case PROVE_POSSESSION -> new StorageQuery.ProvePossession(reader.readKey());
             case PROBE -> new StorageQuery.Probe(reader.readKey());
             case READ -> new StorageQuery.Read(reader.readKey());
             case READ_NEWER -> new StorageQuery.ReadNewer(reader.readKey(), reader.readLong());
@@ -75,6 +81,8 @@ final class StorageCodec {
             case StorageAnswer.Stored() -> writer.writeByte(STORED);
             case StorageAnswer.Copy(StampedChunk chunk) ->
                 writer.writeByte(COPY).writeStampedChunk(chunk);
+            case StorageAnswer.PossessionProof(Opaque proof) ->
+                writer.writeByte(POSSESSION_PROOF).writeOpaque(proof);
             case StorageAnswer.Busy() -> writer.writeByte(BUSY);
             case StorageAnswer.Space(long usedBytes, long capacityBytes) ->
                 writer.writeByte(SPACE).writeLong(usedBytes).writeLong(capacityBytes);
@@ -91,6 +99,7 @@ final class StorageCodec {
         return switch (tag) {
             case STORED -> new StorageAnswer.Stored();
             case COPY -> new StorageAnswer.Copy(reader.readStampedChunk());
+            case POSSESSION_PROOF -> new StorageAnswer.PossessionProof(reader.readPossessionProof());
             case BUSY -> new StorageAnswer.Busy();
             case SPACE -> new StorageAnswer.Space(readNonNegativeLong(reader), readNonNegativeLong(reader));
             case KEY_STATE -> reader.readEnum(KeyState.values());

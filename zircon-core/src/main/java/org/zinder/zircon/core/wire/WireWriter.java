@@ -90,7 +90,9 @@ final class WireWriter {
     }
 
     WireWriter writeStampedChunk(StampedChunk stampedChunk) {
-        return writeOpaque(stampedChunk.stamp()).writeChunk(stampedChunk.chunk());
+        return writeOpaque(stampedChunk.stamp())
+                .writeChunk(stampedChunk.chunk())
+                .writeList(stampedChunk.possessionProofs(), WireWriter::writeOpaque);
     }
 
     WireWriter writeAddress(InetSocketAddress address) {

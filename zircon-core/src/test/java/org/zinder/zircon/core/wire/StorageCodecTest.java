@@ -28,6 +28,7 @@ import org.zinder.zircon.core.model.StorageRange;
 class StorageCodecTest {
     private static final ChunkKey KEY = new ChunkKey(1, 2, 3, 4);
     private static final String KEY_HEX = "0000000000000001000000000000000200000000000000030000000000000004";
+    private static final Opaque PROOF = Opaque.of(new byte[512]);
     private static final StampedChunk STAMPED =
             new StampedChunk(Chunk.of(new byte[Chunk.SIZE_BYTES]), Opaque.of(new byte[StampedChunk.STAMP_SIZE_BYTES]));
 
@@ -37,6 +38,9 @@ class StorageCodecTest {
                 new ArrayList<>(List.of(new StorageNotice.Range(new StorageRange(new Extent(3, 4), 5, true))));
         Stream.of(
                         new StorageQuery.Store(STAMPED),
+                        new StorageQuery.Store(
+                                new StampedChunk(STAMPED.chunk(), STAMPED.stamp(), List.of(PROOF, PROOF))),
+                        new StorageQuery.ProvePossession(KEY),
                         new StorageQuery.Probe(KEY),
                         new StorageQuery.Verify(KEY),
                         new StorageQuery.Read(KEY),
@@ -53,6 +57,7 @@ class StorageCodecTest {
                                 new StorageAnswer.Copy(STAMPED),
                                 new StorageAnswer.Busy(),
                                 new StorageAnswer.Space(1, 2),
+                                new StorageAnswer.PossessionProof(PROOF),
                                 new Comparison(Collections.nCopies(Comparison.MAX_KEY_COUNT, KEY), List.of()),
                                 new Comparison(
                                         List.of(), Collections.nCopies(Comparison.PART_COUNT, KeySummary.EMPTY))))

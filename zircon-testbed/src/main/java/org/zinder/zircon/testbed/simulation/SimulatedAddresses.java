@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.simulation;
 
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -24,8 +25,10 @@ final class SimulatedAddresses {
 
     /** The only node index that can have {@code address}. It is out of range for a foreign address. */
     static int getNodeIndex(InetSocketAddress address) {
-        return address.isUnresolved()
-                ? -1
-                : ByteBuffer.wrap(address.getAddress().getAddress()).getInt() - FIRST_ADDRESS;
+        // A bulletin's seeds are unresolved.
+        byte[] octets = address.isUnresolved()
+                ? NetUtil.createByteArrayFromIpAddressString(address.getHostString())
+                : address.getAddress().getAddress();
+        return octets == null ? -1 : ByteBuffer.wrap(octets).getInt() - FIRST_ADDRESS;
     }
 }

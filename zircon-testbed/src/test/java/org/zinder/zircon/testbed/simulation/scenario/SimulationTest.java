@@ -137,6 +137,7 @@ class SimulationTest {
                         10,
                         UnaryOperator.identity(),
                         LoadMix.ARCHIVE,
+                        StorageModel.DEFAULT,
                         HostModel.DEDICATED,
                         1),
                 _ -> {});

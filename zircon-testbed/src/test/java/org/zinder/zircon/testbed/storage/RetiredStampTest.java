@@ -1,0 +1,174 @@
+package org.zinder.zircon.testbed.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Cryptography;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.insert.StampAdmission;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.testbed.audit.HostTap;
+import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** {@link SimulatedCryptography#stampChunk} and preloading use the first stamp key, which each test retires. */
+class RetiredStampTest {
+    @Test
+    void savedChunksAreStillRepaired() {
+        try (Archive archive = new Archive(1, 48)) {
+            archive.preloadChunks(300);
+            replaceStampKey(archive);
+
+            archive.drawNodes(10).forEach(SimulatedNode::crash);
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(15))).isTrue();
+            assertThat(archive.insertChunk(archive.drawNode())).isTrue();
+        }
+    }
+
+    @Test
+    void lastCopyIsRepairedByANodeThatHadSeenOthers() {
+        try (Archive archive = new Archive(2, 32)) {
+            archive.preloadChunks(1);
+            ChunkKey key = archive.keys.getFirst();
+            List<SimulatedNode> holders = archive.listHolders(key);
+            while (holders.containsAll(archive.listReplicaSet(key))) {
+                archive.network.addNode(Role.PUBLISHER);
+            }
+            replaceStampKey(archive);
+            assertThat(archive.listHolders(key)).isEqualTo(holders);
+
+            holders.subList(1, holders.size())
+                    .forEach(holder -> holder.getChunkStore().wipeChunks());
+
+            assertThat(archive.runUntilReplicated(Duration.ofHours(2))).isTrue();
+        }
+    }
+
+    @Test
+    void savedChunksAreHandedOffAfterRapidGrowth() {
+        try (Archive archive = new Archive(3, 16)) {
+            archive.preloadChunks(100);
+            replaceStampKey(archive);
+
+            archive.network.addNodes(144, Role.PUBLISHER);
+            archive.network.runFor(Duration.ofMinutes(10));
+
+            assertThat(archive.sumCounter("handed_back_chunks")).isPositive();
+            assertThat(archive.sumCounter("invalid_stamps")).isZero();
+            assertThat(archive.keys)
+                    .allSatisfy(key -> assertThat(archive.listClosestNodes(key, 6))
+                            .filteredOn(node -> node.getChunkStore().hasChunk(key))
+                            .hasSizeGreaterThanOrEqualTo(Archive.REPLICA_COUNT));
+        }
+    }
+
+    @Test
+    void oneMemberGetsNothingNewStoredByInsertPullOrHandoff() {
+        try (Archive archive = new Archive(4, 64)) {
+            SimulatedNode member = archive.network.getNodes().getLast();
+            replaceStampKey(archive);
+            archive.network.setStampKeyIndexes(node -> node.equals(member) ? 0 : 1);
+
+            assertThat(archive.insertChunk(member)).isFalse();
+            for (int count = 0; count < 100; count++) {
+                member.getChunkStore().putChunk(SimulatedCryptography.stampChunk(archive.createChunk()));
+            }
+            member.restart();
+            archive.network.runFor(Duration.ofMinutes(10));
+
+            assertThat(archive.sumCounter("repair_pull_failures")).isPositive();
+            assertThat(archive.network.getNodes())
+                    .filteredOn(node -> node.getChunkStore().getChunkCount() > 0)
+                    .containsExactly(member);
+        }
+    }
+
+    @Test
+    void storeNeedsTheProofsOfTwoDifferentMembers() {
+        try (Archive archive = new Archive(5, 24)) {
+            replaceStampKey(archive);
+            StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+            SimulatedNode receiver = archive.listReplicaSet(chunk.getKey()).getFirst();
+            Opaque first = signAsNewMember(archive, chunk.getKey());
+            Opaque second = signAsNewMember(archive, chunk.getKey());
+            Opaque ofOtherKey = signAsNewMember(archive, archive.createChunk().getKey());
+
+            assertThat(Stream.of(
+                                    List.<Opaque>of(),
+                                    List.of(first),
+                                    List.of(first, first),
+                                    List.of(first, ofOtherKey),
+                                    List.of(first, second))
+                            .map(proofs -> sendStore(
+                                    archive, receiver, new StampedChunk(chunk.chunk(), chunk.stamp(), proofs))))
+                    .containsExactly(false, false, false, false, true);
+        }
+    }
+
+    @Test
+    void proofsOfDistantMembersAdmitNothing() {
+        try (Archive archive = new Archive(6, 0)) {
+            Cryptography verifier =
+                    archive.network.createNode(Role.VOLUNTEER).startHost().cryptography();
+            verifier.setTrustPolicy(createBulletin());
+            StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+            StampedChunk proven = new StampedChunk(
+                    chunk.chunk(),
+                    chunk.stamp(),
+                    List.of(signAsNewMember(archive, chunk.getKey()), signAsNewMember(archive, chunk.getKey())));
+
+            assertThat(new StampAdmission(verifier, () -> 100).admitsChunk(proven))
+                    .isTrue();
+            assertThat(new StampAdmission(verifier, () -> 40_000).admitsChunk(proven))
+                    .isFalse();
+        }
+    }
+
+    private static Bulletin createBulletin() {
+        return Bulletin.INITIAL.createSuccessor().withStampKey(Opaque.of(new byte[32]));
+    }
+
+    private static void replaceStampKey(Archive archive) {
+        archive.drawNode().getProtocolNode().announceBulletin(SimulatedCryptography.signBulletin(createBulletin()));
+        archive.network.setStampKeyIndexes(_ -> 1);
+        archive.network.runFor(Duration.ofMinutes(1));
+    }
+
+    private static Opaque signAsNewMember(Archive archive, ChunkKey key) {
+        return archive.network
+                .createNode(Role.VOLUNTEER)
+                .startHost()
+                .cryptography()
+                .signPossession(key);
+    }
+
+    /** Sends {@code chunk} from a new member, and returns whether {@code receiver} stored it. */
+    private static boolean sendStore(Archive archive, SimulatedNode receiver, StampedChunk chunk) {
+        SimulatedNode sender = archive.network.createNode(Role.VOLUNTEER);
+        sender.setSeeds(List.of(receiver));
+        sender.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
+            private boolean sent;
+
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                sent = sent || link.send(new Message.Request(-1, new StorageQuery.Store(chunk)), TrafficClass.INSERT);
+            }
+        }));
+        sender.start();
+        archive.network.runFor(Duration.ofSeconds(3));
+        sender.crash();
+        return receiver.getChunkStore().hasChunk(chunk.getKey());
+    }
+}
