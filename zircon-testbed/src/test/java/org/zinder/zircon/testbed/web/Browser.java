@@ -71,6 +71,16 @@ final class Browser implements AutoCloseable {
         driver.findElement(locator).click();
     }
 
+    void openRow(String path) {
+        waitForListing();
+        waitForElement(".row[value='" + path + "']").click();
+    }
+
+    /** The rows are replaced while a listing loads. */
+    void waitForListing() {
+        waitForScript("!document.querySelector('#collection-summary').textContent.includes('loading')");
+    }
+
     void clickInFrame(String selector) {
         waitForScript(FRAME + ".querySelector(`" + selector + "`) !== null");
         driver.switchTo().frame(waitForElement("iframe"));

@@ -3,12 +3,21 @@ package org.zinder.zircon.testbed.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
+import org.zinder.zircon.core.collection.Description;
+import org.zinder.zircon.node.client.LocalSource;
+import org.zinder.zircon.node.client.ProgressListener;
+import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.collection.CollectionPublisher;
+import org.zinder.zircon.node.collection.CollectionUpdate;
 
 /** Listings, search and the home link. */
 class CollectionBrowserTest extends BrowserTestBase {
@@ -26,7 +35,7 @@ class CollectionBrowserTest extends BrowserTestBase {
         browser.waitForElement("#filter").sendKeys("CAFE site", Keys.ENTER);
         browser.waitForText("#collection-summary", "1 matching file");
         browser.waitForText(".row", "Café <b>.html");
-        browser.waitForElement(".row").click();
+        browser.openRow("site/Café <b>.html");
 
         browser.getDriver().switchTo().frame(browser.waitForElement("iframe"));
         browser.waitUntil(
@@ -69,8 +78,7 @@ class CollectionBrowserTest extends BrowserTestBase {
                 .toList();
         browser.openLink(
                 publishTexts(Map.of("a/" + names.get(0), "", "a/" + names.get(1), "", "a/" + names.get(2), "")));
-        browser.waitForScript("/^3 files · 0 B$/.test(document.querySelector('#collection-summary').textContent)");
-        browser.waitForElement(".row").click();
+        browser.openRow("a/");
         browser.waitForText(".row", "volume 1");
         // WebDriver's double click is too quick for the next listing to load in between.
         browser.evaluateScript("document.querySelector('.row').dispatchEvent(new MouseEvent('click', {detail: 2}))");
@@ -102,6 +110,23 @@ class CollectionBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void indexedCollectionIsSearchedByAuthorAndShowsTitlesAsText(@TempDir Path directory) throws Exception {
+        Path books = Files.createDirectory(directory.resolve("books"));
+        Files.writeString(books.resolve("1.txt"), "First book");
+        Files.writeString(books.resolve("2.txt"), "Second book");
+        CollectionUpdate update = CollectionUpdate.replaceWith(new LocalSource(books, null))
+                .setDescription("2.txt", new Description("<b>Ƙasar</b> Hausa", "Bello & Co", "1934", "ha"));
+        var collections = new CollectionPublisher(
+                new ZirconClient(publisher.endpoint()), directory.resolve("state"), ProgressListener.NONE);
+        browser.openLink(collections.publishEdition(null, update).link().toUri());
+        browser.waitForElement("#filter").sendKeys("bello & kasar", Keys.ENTER);
+        browser.waitForText("#collection-summary", "1 matching file");
+        browser.waitForText(".row", "<b>Ƙasar</b> Hausa\nBello & Co · 1934 · ha · 2.txt");
+        browser.openRow("2.txt");
+        browser.waitForText(".text", "Second book");
+    }
+
+    @Test
     void failedListingIsReportedAndCanBeRetried() throws Exception {
         apiProxy.stubResponses("GET /v1/listings/", 503, "{\"detail\": \"retry later\"}");
         browser.openLink(publishTexts(Map.of("a.txt", "")));
@@ -112,9 +137,9 @@ class CollectionBrowserTest extends BrowserTestBase {
     }
 
     private void scrollToRowAndOpenIt(String path) {
-        browser.waitForScript("!document.querySelector('#collection-summary').textContent.includes('loading')");
+        browser.waitForListing();
         browser.evaluateScript("document.querySelector('.list').scrollTop = 8800");
-        browser.waitForElement(".row[value='" + path + "']").click();
+        browser.openRow(path);
     }
 
     private void assertPositionRestored(String focusedPath) {

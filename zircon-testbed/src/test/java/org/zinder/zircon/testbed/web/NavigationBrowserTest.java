@@ -43,8 +43,7 @@ class NavigationBrowserTest extends BrowserTestBase {
     void copiedLinkReplacesThePreviousOneWhenPastedAndOpensTheSameFile() throws Exception {
         String link = publishTexts(Map.of("notes/100% #1.txt", "First note"));
         browser.openLink("Read this: " + link + "/notes");
-        browser.waitForScript("/ B$/.test(document.querySelector('#collection-summary').textContent)");
-        browser.waitForElement(".row").click();
+        browser.openRow("notes/100% #1.txt");
         browser.waitForText(".text", "First note");
         browser.clickButton("Copy link");
         browser.waitForText("#link-panel", "Copied. Whoever has this link can also open every other file");

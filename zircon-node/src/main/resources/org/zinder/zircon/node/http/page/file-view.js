@@ -52,5 +52,6 @@ function createPlayerHelp(file) {
     createElement("div", { className: "muted" },
       "This address plays only this file, only on this computer, and expires. The option stops a hostile file from "
       + "making the player contact another host."),
-    createElement("pre", { className: "command" }, `mpv --no-config --no-ytdl --access-references=no ${location.origin}${file.url}`));
+    createElement("pre", { className: "command" },
+      `mpv --no-config --no-ytdl --access-references=no ${location.origin}${file.url}`));
 }

@@ -11,8 +11,6 @@ export class LinkField {
     this.#input = form.querySelector("input");
     form.onsubmit = (event) => {
       event.preventDefault();
-      // The reading keys must not go to this field, and a phone's keyboard must close.
-      this.#input.blur();
       openLink(this.#input.value);
     };
     form.onpaste = (event) => {
@@ -22,6 +20,8 @@ export class LinkField {
 
   showLink(text) {
     this.#input.value = text;
+    // The reading keys must not go to this field, and a phone's keyboard must close.
+    this.#input.blur();
   }
 
   focus() {
