@@ -6,19 +6,20 @@ import java.util.SplittableRandom;
 
 /**
  * The highest share of the donated space at which every key has 12 copies, 1 to 4 in each color, without churn.
- * Usage: java UsableSpace.java NODE_COUNT bimodal|log-uniform|uniform REACH_GAPS GB_PER_LOCATION RANK_PENALTY_GAPS
+ * Usage: java UsableSpace.java NODE_COUNT bimodal|log-uniform|uniform REACH_GAPS FALLBACK_FACTOR RANK_PENALTY_GAPS
+ * The next copy goes to the color with the lowest distance plus penalty per copy, so a penalty of 1000 prefers 3 in each.
  */
 public class UsableSpace {
     static final int KEYS_PER_NODE = 4;
-    static final double STRETCH = Integer.getInteger("stretch", 1);
-    static final int STRETCH_COPY_COUNT = Integer.getInteger("stretchCopies", 2);
-    static final int REQUIRED_COLOR_COUNT = Integer.getInteger("requiredColors", 4);
+    static final int FALLBACK_COPY_COUNT = 2;
     static final double FILL_LIMIT = 0.92;
+    static double fallbackFactor;
 
     record Node(double location, int color, double quota) {}
 
     public static void main(String[] arguments) {
         int nodeCount = Integer.parseInt(arguments[0]);
+        fallbackFactor = Double.parseDouble(arguments[3]);
         SplittableRandom random = new SplittableRandom(1);
         List<Node> nodes = new ArrayList<>();
         for (int index = 0; index < nodeCount; index++) {
@@ -27,10 +28,7 @@ public class UsableSpace {
                 case "log-uniform" -> 5 * Math.pow(10, random.nextDouble());
                 default -> random.nextDouble(5, 50);
             };
-            long locationCount = Math.max(1, Math.round(quota / Double.parseDouble(arguments[3])));
-            for (int count = 0; count < locationCount; count++) {
-                nodes.add(new Node(random.nextDouble(nodeCount), index % 4, quota / locationCount));
-            }
+            nodes.add(new Node(random.nextDouble(nodeCount), index % 4, quota));
         }
         nodes.sort(Comparator.comparingDouble(Node::location));
         double low = 0.1;
@@ -63,7 +61,7 @@ public class UsableSpace {
                 int right = -Arrays.binarySearch(locations, key) - 1;
                 int left = right - 1;
                 int[] counts = new int[4];
-                int[] stretchedCounts = new int[4];
+                int[] fallbackCounts = new int[4];
                 for (int candidateCount = 0; candidateCount < 16; ) {
                     double leftDistance = key - (left < 0 ? locations[left + nodes.length] - ringSize : locations[left]);
                     double rightDistance =
@@ -79,13 +77,13 @@ public class UsableSpace {
                         candidateDistances[color][counts[color]] = distance;
                         counts[color]++;
                         candidateCount++;
-                    } else if (distance <= STRETCH * radii[index] && stretchedCounts[color] < 4) {
-                        candidates[color][4 + stretchedCounts[color]] = index;
-                        candidateDistances[color][4 + stretchedCounts[color]++] = distance;
+                    } else if (distance <= fallbackFactor * radii[index] && fallbackCounts[color] < 4) {
+                        candidates[color][4 + fallbackCounts[color]] = index;
+                        candidateDistances[color][4 + fallbackCounts[color]++] = distance;
                     }
                 }
                 for (int color = 0; color < 4; color++) {
-                    for (int rank = 0; rank < stretchedCounts[color] && counts[color] < STRETCH_COPY_COUNT; rank++) {
+                    for (int rank = 0; rank < fallbackCounts[color] && counts[color] < FALLBACK_COPY_COUNT; rank++) {
                         candidates[color][counts[color]] = candidates[color][4 + rank];
                         candidateDistances[color][counts[color]++] = candidateDistances[color][4 + rank];
                     }
@@ -109,7 +107,7 @@ public class UsableSpace {
                         distances[index] = Arrays.copyOf(distances[index], 2 * keyCounts[index]);
                     }
                     double distance = candidateDistances[best][ranks[best]++];
-                    distances[index][keyCounts[index]++] = distance > radii[index] ? distance / STRETCH : distance;
+                    distances[index][keyCounts[index]++] = distance > radii[index] ? distance / fallbackFactor : distance;
                 }
             }
             changed = false;

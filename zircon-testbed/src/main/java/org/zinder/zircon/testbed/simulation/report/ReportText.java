@@ -36,7 +36,7 @@ public final class ReportText {
                         + formatShare(network.overloadedShare());
         return String.format(
                 Locale.ROOT,
-                "minute %d: %d nodes (%.1f%% ready, %.0f links), p99 chunk %s document %s, %.2f hops, repair %.0f kB/s, lowest replica count %d%s",
+                "minute %d: %d nodes (%.1f%% ready, %.0f links), p99 chunk %s document %s, %.2f hops, repair %.0f kB/s, lowest replica count %d, %d keys below k for up to %d min%s",
                 minute.minute(),
                 network.onlineNodeCount(),
                 100 * network.readyShare(),
@@ -45,7 +45,7 @@ public final class ReportText {
                 formatMillis(minute.documentP99Millis()),
                 network.meanHopCount(),
                 network.repairBytesPerNodeSecond() / 1000,
-                network.lowestReplicaCount(),
+                network.lowestReplicaCount(), network.underReplicatedKeyCount(), network.longestRepairMinutes(),
                 cpu);
     }
 
