@@ -156,6 +156,31 @@ inserts starve on a slow uplink. With two such neighbors every reconciliation is
 to 5 min. `SyncTest` reproduces this with 8 slow nodes among 24, and passes with the lists in the fetch class. An unsynced
 node also retries within about 30 s. The real case was not repeated.
 
+Two later real nodes stayed `catching_up` for 147 s and over 10 min. One had only 22 ring links among 48 nodes, so it could not
+link to many of its neighbors. A node syncs only while its ring is settled, which meant that no dial was open. A failed contact
+is dialed again after 20 s, for 5 s. We first blocked 16, and then 25, nodes of a running network from a joining one. That did
+not reproduce it: all dials fail together, and leave a quiet interval. When 20 blocked nodes join 1.3 s apart, some dial is
+always open, and 7 of 10 seeds were unsynced after 10 min. Now only the first dial to a node counts, and all 10 are synced. We
+did not repeat the real case, and do not know why its dials failed. A node behind a symmetric NAT that finds no tester assumes
+that it is reachable, and would have about 22 ring links there.
+
+## Absent keys after a mass failure
+
+A coordinator needed answers from two thirds of the probed nodes, and counted every suspected or recently lost neighbor as
+probed and silent. A confirmation over one color probes 6 nodes, so 4 losses among 32 neighbors blocked it for 30 s. The rule
+exists because, in a partition, the links to probed nodes time out first. Those are in the probed colors, so only their losses
+count now, against a majority. Losses and suspicions in all colors block a denial from 40% on. The two thirds of the probed
+nodes remain. A unanimous denial by the replica set no longer waits for the slowest of the other nodes.
+
+Share of absent keys answered not-found, after 9 of 48 simulated nodes crash; 10 seeds, 250 fetches in each cell:
+
+| Seconds after the crash | 0-5 | 5-10 | 10-15 | 15-30 | 30-35 | 35-40 |
+|---|---|---|---|---|---|---|
+| Before | 42% | 16% | 2% | 1-2% | 7% | 86% |
+| After | 86% | 90% | 97% | 100% | 100% | 100% |
+
+On `mixed` with 200 nodes and no fault, the two changes together raised the share from 82% to 90% (3 seeds, 600 fetches).
+
 ## A full store
 
 Each `Compare` scanned most of the index, and concurrent scans interleave, so they all finish last. 32 summaries of 50 GB

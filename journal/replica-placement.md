@@ -51,6 +51,8 @@ copies exist. A node leaves a copy to another only in a color whose replica set 
 each wait for the other, and a key would stay at 11. Rules with fewer such pulls also have less margin: see
 [repair](repair.md#the-needless-copies-are-the-margin).
 
+Nodes now see a key's whole neighborhood, so the "global" rows apply: see [unequal quotas](unequal-quotas.md).
+
 ## Not solved
 
 A node that claims a copy is believed, so one liar leaves 11 honest copies. A proof of possession would not remove that,

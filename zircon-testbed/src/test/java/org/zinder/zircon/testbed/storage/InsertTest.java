@@ -1,21 +1,17 @@
 package org.zinder.zircon.testbed.storage;
 
-import org.zinder.zircon.core.model.Color;
-import org.zinder.zircon.core.ring.RingSlots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
-import org.zinder.zircon.core.model.Locations;
-import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.ring.RingSlots;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 import org.zinder.zircon.testbed.simulation.TrueNeighborhoods;
@@ -37,12 +33,16 @@ class InsertTest {
     @Test
     void distantCoordinatorAcknowledgesOnlyCopiesInTheTrueNeighborhood() {
         // The colors of this network are so uneven that about a tenth of the keys qualify.
-try (Archive archive = new Archive(46, 96)) {
+        try (Archive archive = new Archive(46, 96)) {
             TrueNeighborhoods neighborhoods = new TrueNeighborhoods(archive.network.getNodes(), Archive.REPLICA_COUNT);
-            List<Chunk> chunks = Stream.generate(archive::createChunk).limit(2_000).filter(chunk -> isMisjudgedFromRingLinks(archive, chunk.getKey())).limit(24).toList();
-assertThat(chunks).hasSize(24);
+            List<Chunk> chunks = Stream.generate(archive::createChunk)
+                    .limit(2_000)
+                    .filter(chunk -> isMisjudgedFromRingLinks(archive, chunk.getKey()))
+                    .limit(24)
+                    .toList();
+            assertThat(chunks).hasSize(24);
 
-chunks.forEach(chunk -> {
+            chunks.forEach(chunk -> {
                 assertThat(archive.network.insert(archive.drawNode(), chunk)).isTrue();
                 assertThat(neighborhoods.countReplicas(chunk.getKey())).isGreaterThanOrEqualTo(Archive.REPLICA_COUNT);
             });
@@ -50,18 +50,26 @@ chunks.forEach(chunk -> {
     }
 
     /** Whether, for some coordinator, the 3 closest ring neighbors of a color include a node outside the neighborhood. */
-private static boolean isMisjudgedFromRingLinks(Archive archive, ChunkKey key) {
-List<SimulatedNode> neighborhood = archive.listClosestNodes(key, Archive.REPLICA_COUNT / 2);
-return archive.listClosestNodes(key, 1).stream().anyMatch(coordinator -> {
-List<SimulatedNode> others = new ArrayList<>(archive.network.getNodes());
-others.remove(coordinator);
-List<SimulatedNode> linked = RingSlots.selectNearest(coordinator.getMember().getLocation(), others, node -> node.getMember().getLocation(), node -> node.getMember().color());
-return Color.ALL.stream().anyMatch(color -> linked.stream().filter(node -> node.getMember().color() == color && neighborhood.contains(node)).count() < Archive.REPLICA_COUNT / Color.COUNT);
-});
-}
+    private static boolean isMisjudgedFromRingLinks(Archive archive, ChunkKey key) {
+        List<SimulatedNode> neighborhood = archive.listClosestNodes(key, Archive.REPLICA_COUNT / 2);
+        return archive.listClosestNodes(key, 1).stream().anyMatch(coordinator -> {
+            List<SimulatedNode> others = new ArrayList<>(archive.network.getNodes());
+            others.remove(coordinator);
+            List<SimulatedNode> linked = RingSlots.selectNearest(
+                    coordinator.getMember().getLocation(),
+                    others,
+                    node -> node.getMember().getLocation(),
+                    node -> node.getMember().color());
+            return Color.ALL.stream()
+                    .anyMatch(color -> linked.stream()
+                                    .filter(node -> node.getMember().color() == color && neighborhood.contains(node))
+                                    .count()
+                            < Archive.REPLICA_COUNT / Color.COUNT);
+        });
+    }
 
-@Test
-void otherColorsFillInWhenOneIsShortOfNodes() {
+    @Test
+    void otherColorsFillInWhenOneIsShortOfNodes() {
         try (Archive archive = new Archive(2, 16)) {
             List<SimulatedNode> nodes = archive.network.getNodes();
             List.of(7, 11, 14).forEach(index -> nodes.get(index).crash());

@@ -45,7 +45,9 @@ public final class ReportText {
                 formatMillis(minute.documentP99Millis()),
                 network.meanHopCount(),
                 network.repairBytesPerNodeSecond() / 1000,
-                network.lowestReplicaCount(), network.underReplicatedKeyCount(), network.longestRepairMinutes(),
+                network.lowestReplicaCount(),
+                network.underReplicatedKeyCount(),
+                network.longestRepairMinutes(),
                 cpu);
     }
 
