@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.tunnel;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ import org.zinder.zircon.core.ring.GuardDirectory;
 
 /** Draws each guard from a lookup of its own at a random location, so guards say nothing about this node's position. */
 final class GuardSampler implements GuardSource {
+    /** A lookup finds 8 or 9 candidates. */
+    private static final int MAX_OMITTED_COUNT = 4;
+
     private final RandomGenerator random;
     private final PeerTable peers;
     private final GuardDirectory directory;
@@ -31,9 +35,8 @@ final class GuardSampler implements GuardSource {
     public void drawGuard(@Nullable Peer firstHop, Predicate<Contact> filter, Consumer<@Nullable Contact> callback) {
         directory.lookUpCandidates(firstHop, candidates -> {
             Map<Contact, SignedContact> eligible = new LinkedHashMap<>();
-            omitOverloaded(candidates.stream()
-                            .filter(candidate -> filter.test(candidate.contact()))
-                            .toList())
+            omitOverloaded(candidates).stream()
+                    .filter(candidate -> filter.test(candidate.contact()))
                     .forEach(candidate -> eligible.put(candidate.contact(), candidate));
             Contact drawn = selectContact(List.copyOf(eligible.keySet()));
             while (drawn != null && !directory.verifyCandidate(Objects.requireNonNull(eligible.remove(drawn)))) {
@@ -48,10 +51,14 @@ final class GuardSampler implements GuardSource {
      * inflated, and it applies to new clients only, so it moves nobody.
      */
     static List<SignedContact> omitOverloaded(List<SignedContact> candidates) {
-        int[] loads =
-                candidates.stream().mapToInt(SignedContact::guardLoad).sorted().toArray();
+        int maxLoad = candidates.stream()
+                .map(SignedContact::guardLoad)
+                .sorted(Comparator.reverseOrder())
+                .skip(MAX_OMITTED_COUNT)
+                .findFirst()
+                .orElse(0);
         return candidates.stream()
-                .filter(candidate -> candidate.guardLoad() <= loads[loads.length / 2])
+                .filter(candidate -> candidate.guardLoad() <= maxLoad)
                 .toList();
     }
 

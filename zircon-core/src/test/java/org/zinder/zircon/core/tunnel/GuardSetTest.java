@@ -106,8 +106,9 @@ class GuardSetTest {
     @Test
     void loadBoundOmitsOutliersAndNeverMoreThanHalfOfTheCandidates() {
         assertThat(listRetainedLoads(0, 2, 0, 0, 1)).containsExactly(0, 0, 0);
-        assertThat(listRetainedLoads(0, 3, 3, 3, 3)).hasSize(5);
-        assertThat(listRetainedLoads(0, 9)).hasSize(2);
+        assertThat(listRetainedLoads(1, 2, 3, 4, 5, 6, 7, 8)).containsExactly(1, 2, 3, 4);
+        assertThat(listRetainedLoads(0, 3, 3, 3, 3, 3, 3, 3)).hasSize(8);
+        assertThat(listRetainedLoads(9)).isEmpty();
         assertThat(listRetainedLoads()).isEmpty();
     }
 

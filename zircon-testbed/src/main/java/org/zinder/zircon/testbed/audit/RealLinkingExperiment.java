@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
@@ -159,11 +160,13 @@ final class RealLinkingExperiment {
     }
 
     private final class Tracer implements Interceptor {
-        /** This node, and every node that it has handed a tunnel of its own. */
+        /** This node, and every node that it has handed a tunnel of its own or, once it has tunnels off the ring, sent anything. */
         final Set<Member> addressHandlers = ConcurrentHashMap.newKeySet();
 
         private final Member self;
         private final Set<Opaque> ownOffers = new HashSet<>();
+        private boolean onRing;
+        private boolean hasTunnelsOffRing;
 
         Tracer(Member self) {
             this.self = self;
@@ -173,12 +176,17 @@ final class RealLinkingExperiment {
         @Override
         public void onOfferCreated(Opaque offer) {
             ownOffers.add(offer);
+            hasTunnelsOffRing = !onRing;
         }
 
         @Override
         public Message onSend(Link link, Message message) {
-            if (message instanceof Message.Request(var _, Query.OpenTunnel(var _, Opaque offer))
-                    && ownOffers.remove(offer)) {
+            if (message instanceof PeerStatus status) {
+                onRing = status.reachability() != PeerStatus.Reachability.NONE;
+            }
+            boolean ownOffer = message instanceof Message.Request(var _, Query.OpenTunnel(var _, Opaque offer))
+                    && ownOffers.remove(offer);
+            if (ownOffer || (hasTunnelsOffRing && !onRing)) {
                 addressHandlers.add(link.getRemoteMember());
             }
             return message;

@@ -79,6 +79,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     private final Member readerMember;
     private List<Seed> seeds = List.of();
     private int invitedCount;
+    private int maxShardCount = Engine.SHARD_COUNT;
     private @Nullable MessageObserver observer;
     private BiFunction<SimulatedNode, Host, Host> hostWrapper = (_, host) -> host;
     private ToLongFunction<ChunkKey> chunkCostFunction = _ -> Chunk.SIZE_BYTES;
@@ -139,6 +140,11 @@ public final class SimulatedNetwork implements AutoCloseable {
     /** Changes the settings of every later start, such as the repair policy or the size of the path cache. */
     public void setSettingsOperator(UnaryOperator<NodeSettings> settingsOperator) {
         this.settingsOperator = settingsOperator;
+    }
+
+    /** Idle shards take most of the time in a long run of few nodes. Call this before the first node is created. */
+    public void useSingleShard() {
+        maxShardCount = 1;
     }
 
     public void setObserver(@Nullable MessageObserver observer) {
@@ -369,7 +375,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     }
 
     private NodeShard findOrAddShard(int groupIndex) {
-        int shardIndex = groupIndex % Engine.SHARD_COUNT;
+        int shardIndex = groupIndex % maxShardCount;
         if (shardIndex == shards.size()) {
             shards.add(new NodeShard(engine.addShard()));
         }

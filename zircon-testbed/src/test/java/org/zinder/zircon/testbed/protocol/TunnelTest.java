@@ -3,18 +3,24 @@ package org.zinder.zircon.testbed.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
@@ -72,6 +78,31 @@ class TunnelTest {
                     .count();
 
             assertThat((double) clientCount / lateIds.size()).isBetween(4.5, 7.5);
+        }
+    }
+
+    /** The saved size keeps the nodes from drawing their guards again, as in a network that restarts after an outage. */
+    @Test
+    void firstNodesOfAGrowingNetworkDoNotBecomeEverybodysGuards() {
+        try (SimulatedNetwork network = new SimulatedNetwork(4, NetworkProfile.REFERENCE)) {
+            List<SimulatedNode> nodes = Stream.generate(() -> network.createNode(Role.VOLUNTEER))
+                    .limit(500)
+                    .toList();
+            nodes.forEach(node -> node.getStateStore()
+                    .save(new StateStore.SavedState(
+                            node.getMember().color(),
+                            null,
+                            List.of(),
+                            List.of(),
+                            SizeHistory.of(0, nodes.size()),
+                            null)));
+            network.startGradually(nodes);
+            network.runFor(Duration.ofSeconds(20));
+
+            Map<NodeId, Long> clientCounts = nodes.stream()
+                    .flatMap(node -> node.listSavedGuards().stream())
+                    .collect(Collectors.groupingBy(Contact::id, Collectors.counting()));
+            assertThat(Collections.max(clientCounts.values())).isLessThan(24);
         }
     }
 

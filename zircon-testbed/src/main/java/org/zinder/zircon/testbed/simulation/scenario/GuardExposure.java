@@ -61,6 +61,7 @@ public final class GuardExposure {
 
     public static void simulateDays(long seed, NetworkProfile profile, int dayCount, Consumer<Day> listener) {
         try (SimulatedNetwork network = new SimulatedNetwork(seed, profile)) {
+            network.useSingleShard();
             new GuardExposure(network).run(dayCount, listener);
         }
     }
