@@ -70,6 +70,6 @@ guard needs a routed hole punch, which shows some nodes that the two are linking
 ## Left open
 
 - A middle can answer the handshake itself and so act as an exit that knows the last stem node. That node is the guard
-  in half of the tunnels. It still does not learn the guard's clients. A second signature, by the middle, would close it.
+  in half of the tunnels. It still does not learn the guard's clients. [A second signature](reader-confinement.md#the-middle-signs-for-the-exit) has since closed it.
 - A guard that breaks a tunnel and sees its neighbor build a new one at once may infer that the neighbor owned it. [The audit](privacy-audit.md)
   measures this guess as 100% precise.

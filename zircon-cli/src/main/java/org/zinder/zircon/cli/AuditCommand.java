@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.zinder.zircon.testbed.audit.AuditOptions;
 import org.zinder.zircon.testbed.audit.Experiment;
 import org.zinder.zircon.testbed.audit.Finding;
@@ -25,8 +26,12 @@ final class AuditCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Parameters(paramLabel = "EXPERIMENT", description = "Any of: ${COMPLETION-CANDIDATES} (default: all).")
-    List<Experiment> experiments = List.of(Experiment.values());
+    @Parameters(
+            paramLabel = "EXPERIMENT",
+            description = "Any of: ${COMPLETION-CANDIDATES} (default: all but guards, which simulates a week).")
+    List<Experiment> experiments = Stream.of(Experiment.values())
+            .filter(experiment -> experiment != Experiment.GUARDS)
+            .toList();
 
     @Option(names = "--nodes", paramLabel = "COUNT", description = "Simulated nodes (default: ${DEFAULT-VALUE}).")
     int nodeCount = 2_000;

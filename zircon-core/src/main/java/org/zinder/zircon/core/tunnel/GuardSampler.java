@@ -32,12 +32,17 @@ final class GuardSampler implements GuardSource {
     }
 
     @Override
-    public void drawGuard(@Nullable Peer firstHop, Predicate<Contact> filter, Consumer<@Nullable Contact> callback) {
+    public void drawGuard(
+            @Nullable Peer firstHop,
+            boolean appliesLoadBound,
+            Predicate<Contact> filter,
+            Consumer<@Nullable Contact> callback) {
         directory.lookUpCandidates(firstHop, candidates -> {
             Map<Contact, SignedContact> eligible = new LinkedHashMap<>();
-            omitOverloaded(candidates).stream()
-                    .filter(candidate -> filter.test(candidate.contact()))
-                    .forEach(candidate -> eligible.put(candidate.contact(), candidate));
+            (appliesLoadBound ? omitOverloaded(candidates) : candidates)
+                    .stream()
+                            .filter(candidate -> filter.test(candidate.contact()))
+                            .forEach(candidate -> eligible.put(candidate.contact(), candidate));
             Contact drawn = selectContact(List.copyOf(eligible.keySet()));
             while (drawn != null && !directory.verifyCandidate(Objects.requireNonNull(eligible.remove(drawn)))) {
                 drawn = selectContact(List.copyOf(eligible.keySet()));

@@ -137,8 +137,10 @@ final class GuardSet {
             if (guard.getPeer() == null) {
                 sample.remove(guard);
             } else {
+                // The loads are about to change, because all other nodes draw again too.
                 source.drawGuard(
                         null,
+                        false,
                         contact -> contact.id().equals(guard.getContact().id()) || isDrawable(contact),
                         drawn -> replaceGuard(guard, drawn));
             }
@@ -256,7 +258,7 @@ final class GuardSet {
         while (openDrawCount < Math.min(missingCount, capacity)
                 && !scheduleIfPending(drawAtNanos - host.scheduler().getNanoTime())) {
             openDrawCount++;
-            source.drawGuard(selectFirstHop(), this::isDrawable, this::onDrawn);
+            source.drawGuard(selectFirstHop(), true, this::isDrawable, this::onDrawn);
         }
     }
 

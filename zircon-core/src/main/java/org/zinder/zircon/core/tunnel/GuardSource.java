@@ -13,6 +13,11 @@ interface GuardSource {
      * with null.
      *
      * @param firstHop the peer to ask, or null for any
+     * @param appliesLoadBound whether to omit candidates with many clients
      */
-    void drawGuard(@Nullable Peer firstHop, Predicate<Contact> filter, Consumer<@Nullable Contact> callback);
+    void drawGuard(
+            @Nullable Peer firstHop,
+            boolean appliesLoadBound,
+            Predicate<Contact> filter,
+            Consumer<@Nullable Contact> callback);
 }

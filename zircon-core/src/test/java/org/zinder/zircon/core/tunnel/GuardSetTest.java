@@ -23,7 +23,7 @@ class GuardSetTest {
     private final LinkFixture fixture = new LinkFixture();
     private final List<Contact> drawn = new ArrayList<>();
     private final GuardSet guards = new GuardSet(
-            fixture.host, fixture.peers, fixture.dialer, (_, _, callback) -> drawGuard(callback), () -> {});
+            fixture.host, fixture.peers, fixture.dialer, (_, _, _, callback) -> drawGuard(callback), () -> {});
 
     @BeforeEach
     void subscribeToPeers() {

@@ -99,8 +99,7 @@ final class RealLinkingExperiment {
                         ClusterSettings.DEFAULT_STORAGE_BYTES,
                         NodeConfig.NO_UPLOAD_LIMIT),
                 threads,
-                new NodeHooks(
-                        List.of(network.createHandler(address, () -> false)), host -> HostTap.wrapHost(host, tracer)));
+                new NodeHooks(network.createHandlers(address, () -> false), host -> HostTap.wrapHost(host, tracer)));
     }
 
     private Finding measure(AuditOptions options, List<ZirconNode> nodes) throws IOException, InterruptedException {

@@ -1,13 +1,18 @@
 package org.zinder.zircon.testbed.cluster;
 
+import io.netty.channel.ChannelHandler;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.testbed.impairment.DatagramImpairment;
+import org.zinder.zircon.testbed.impairment.ExternalPeerImpairment;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 
@@ -15,18 +20,32 @@ import org.zinder.zircon.testbed.impairment.NodeConditions;
 public final class EmulatedNetwork {
     private final NetworkProfile profile;
     private final Set<InetSocketAddress> seeds;
+    private final boolean spansHosts;
+    private volatile Set<InetSocketAddress> nodeAddresses;
     private volatile Set<InetSocketAddress> cutOffAddresses = Set.of();
 
     public EmulatedNetwork(ClusterState state) {
         profile = state.settings().profile();
+        spansHosts = state.settings().host() != null;
+        nodeAddresses = listAddresses(state, _ -> true);
         seeds = state.seeds().stream().map(Addresses::parse).collect(Collectors.toUnmodifiableSet());
     }
 
     void applyPartition(ClusterState state) {
-        cutOffAddresses = state.nodes().stream()
-                .filter(ClusterNode::cutOff)
+        nodeAddresses = listAddresses(state, _ -> true);
+        cutOffAddresses = listAddresses(state, ClusterNode::cutOff);
+    }
+
+    private static Set<InetSocketAddress> listAddresses(ClusterState state, Predicate<ClusterNode> filter) {
+        return state.nodes().stream()
+                .filter(filter)
                 .map(ClusterNode::toSocketAddress)
                 .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** A host knows its own nodes only, so a cluster on several hosts has no external peers. */
+    private Optional<NodeConditions> findExternalConditions(InetSocketAddress address) {
+        return spansHosts || nodeAddresses.contains(address) ? Optional.empty() : Optional.of(getConditions(address));
     }
 
     NodeConditions getConditions(InetSocketAddress address) {
@@ -40,12 +59,19 @@ public final class EmulatedNetwork {
         return !cutOff.isEmpty() && cutOff.contains(first) != cutOff.contains(second);
     }
 
-    public DatagramImpairment createHandler(InetSocketAddress address, BooleanSupplier isDisconnected) {
-        return new DatagramImpairment(
-                profile,
-                getConditions(address),
-                this::getConditions,
-                peer -> isDisconnected.getAsBoolean() || areSeparated(address, peer),
-                ThreadLocalRandom.current().nextLong());
+    /** The first handler is next to the socket. */
+    public List<ChannelHandler> createHandlers(InetSocketAddress address, BooleanSupplier isDisconnected) {
+        return List.of(
+                new ExternalPeerImpairment(
+                        profile,
+                        getConditions(address),
+                        this::findExternalConditions,
+                        ThreadLocalRandom.current().nextLong()),
+                new DatagramImpairment(
+                        profile,
+                        getConditions(address),
+                        this::getConditions,
+                        peer -> isDisconnected.getAsBoolean() || areSeparated(address, peer),
+                        ThreadLocalRandom.current().nextLong()));
     }
 }

@@ -32,8 +32,7 @@ record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
                 false,
                 List.of());
         AtomicBoolean disconnected = new AtomicBoolean();
-        NodeHooks hooks =
-                new NodeHooks(List.of(network.createHandler(address, disconnected::get)), UnaryOperator.identity());
+        NodeHooks hooks = new NodeHooks(network.createHandlers(address, disconnected::get), UnaryOperator.identity());
         try {
             return new HostedNode(ZirconNode.start(config, threads, hooks), disconnected);
         } catch (IOException exception) {

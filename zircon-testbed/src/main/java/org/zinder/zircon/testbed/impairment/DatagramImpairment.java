@@ -29,7 +29,7 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
     private static final int MAX_CACHED_SENDERS = 256;
 
     /** Only a sender without this handler can exceed it, since the uplink's own queue is much shorter. */
-    private static final Duration MAX_SPACING_DELAY = Duration.ofSeconds(1);
+    static final Duration MAX_SPACING_DELAY = Duration.ofSeconds(1);
 
     private final NetworkProfile profile;
     private final NodeConditions conditions;
@@ -197,11 +197,11 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
                 remote.natKind());
     }
 
-    private static int getWireBytes(DatagramPacket packet) {
+    static int getWireBytes(DatagramPacket packet) {
         return packet.content().readableBytes() + IPV4_AND_UDP_HEADER_BYTES;
     }
 
-    private static void writeToSocket(ChannelHandlerContext context, DatagramPacket packet) {
+    static void writeToSocket(ChannelHandlerContext context, DatagramPacket packet) {
         var unused = context.write(packet, context.voidPromise());
     }
 

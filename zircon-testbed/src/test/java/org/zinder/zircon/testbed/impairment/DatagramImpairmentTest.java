@@ -8,6 +8,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,6 +32,25 @@ class DatagramImpairmentTest {
         assertThat(socket.inboundMessages()).isEmpty();
         advance(socket, 2);
         assertThat(socket.inboundMessages()).hasSize(1);
+    }
+
+    @Test
+    void senderDelaysAndSpacesTheDatagramsOfAnExternalPeerOnly() {
+        NodeConditions conditions = ImpairedNetwork.createConditions(1, 100, 0, 1, NatKind.NONE);
+        EmbeddedChannel socket = new EmbeddedChannel(new ExternalPeerImpairment(
+                NetworkProfile.REFERENCE,
+                conditions,
+                address -> Optional.of(conditions).filter(_ -> address.equals(PEER)),
+                1));
+        socket.freezeTime();
+        IntStream.range(0, 5).forEach(_ -> socket.writeOutbound(createPacket(PAYLOAD_BYTES)));
+        socket.writeOutbound(
+                new DatagramPacket(Unpooled.wrappedBuffer(new byte[1]), new InetSocketAddress(PEER.getAddress(), 1)));
+
+        advance(socket, 55);
+        assertThat(socket.outboundMessages()).hasSize(1);
+        advance(socket, 30);
+        assertThat(socket.outboundMessages()).hasSize(1 + 3);
     }
 
     @Test
