@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -21,7 +20,7 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.http.ApiServer;
 import org.zinder.zircon.node.identity.Authority;
-import org.zinder.zircon.node.transfer.ChunkNetwork;
+import org.zinder.zircon.node.transfer.StandaloneChunkNetwork;
 
 /**
  * The workload from which the build records the JVM's ahead-of-time cache: {@code put} and {@code get} against an API
@@ -66,18 +65,8 @@ final class StartupTraining {
         return output.toString().strip();
     }
 
-    private static final class MapNetwork implements ChunkNetwork, ChunkNetwork.Session {
+    private static final class MapNetwork extends StandaloneChunkNetwork {
         private final Map<ChunkKey, FetchResult> results = new ConcurrentHashMap<>();
-
-        @Override
-        public Session openSession() {
-            return this;
-        }
-
-        @Override
-        public Session getSharedSession() {
-            return this;
-        }
 
         @Override
         public boolean canInsert() {
@@ -85,22 +74,19 @@ final class StartupTraining {
         }
 
         @Override
-        public CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency) {
+        protected CompletableFuture<FetchResult> fetchChunk(ChunkKey key) {
             return CompletableFuture.completedFuture(results.getOrDefault(key, FetchResult.NOT_FOUND));
         }
 
         @Override
-        public CompletableFuture<InsertResult> insert(Chunk chunk) {
+        protected CompletableFuture<InsertResult> insertChunk(Chunk chunk) {
             results.put(chunk.getKey(), new FetchResult.Found(chunk));
             return CompletableFuture.completedFuture(InsertResult.SAVED);
         }
 
         @Override
-        public CompletableFuture<OptionalInt> countReplicas(ChunkKey key) {
-            return CompletableFuture.completedFuture(OptionalInt.empty());
+        protected OptionalInt countReplicas(ChunkKey key) {
+            return OptionalInt.empty();
         }
-
-        @Override
-        public void close() {}
     }
 }

@@ -215,6 +215,7 @@ public final class ProtocolNode {
                 case Message.TunnelFrame frame -> tunnels.handleFrame(peer, frame);
                 case Message.Request(int requestId, Query query) -> handleRequest(peer, requestId, query);
                 case ContactNotice _ -> ring.onContactNotice(peer);
+                case Message.TunnelCancel cancel -> tunnels.handleCancel(peer, cancel);
                 case Message.TunnelClose close -> tunnels.handleClose(peer, close);
                 case BulletinMessage bulletinMessage -> bulletins.handleMessage(peer, bulletinMessage);
                 case StorageNotice notice

@@ -6,6 +6,8 @@ import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.request.PendingKey;
+import org.zinder.zircon.core.request.RequestGroup;
 
 /**
  * Requests that belong together, such as those of one file. Sessions use separate tunnels while enough exist. A session
@@ -15,6 +17,9 @@ import org.zinder.zircon.core.model.ChunkKey;
 public interface ChunkSession {
     /** Fetches a verified chunk. */
     Cancellable fetch(ChunkKey key, Urgency urgency, Consumer<FetchResult> callback);
+
+    /** A bulk fetch of one chunk of a file, which may start before the reader knows its key. */
+    Cancellable fetch(PendingKey key, RequestGroup group, Consumer<FetchResult> callback);
 
     /** Stamps and inserts a chunk. Only a publisher may call this. */
     Cancellable insert(Chunk chunk, Consumer<InsertResult> callback);

@@ -9,6 +9,8 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.request.PendingKey;
+import org.zinder.zircon.core.request.RequestPlan;
 
 /**
  * Counts the verified copies of a chunk over two paths of disjoint colors, and takes the lower count. One liar can cause
@@ -28,12 +30,12 @@ final class ConfirmedCount implements Cancellable {
     }
 
     void start() {
-        ColorSet colors = session.getRoutableColors();
+        ColorSet colors = ColorSet.ALL;
         countCopies(
-                Task.Path.EXIT_COLOR_ONLY,
+                RequestPlan.Path.EXIT_COLOR_ONLY,
                 colors,
                 (firstCount, firstColors) -> countCopies(
-                        Task.Path.WITHIN_COLORS,
+                        RequestPlan.Path.WITHIN_COLORS,
                         colors.without(firstColors.toList().getFirst()),
                         (secondCount, _) -> callback.accept(OptionalInt.of(Math.min(firstCount, secondCount)))));
     }
@@ -43,11 +45,16 @@ final class ConfirmedCount implements Cancellable {
         pendingStep.cancel();
     }
 
-    private void countCopies(Task.Path path, ColorSet pathColors, BiConsumer<Integer, ColorSet> onSeveralCopies) {
-        Operation.CountReplicas operation = new Operation.CountReplicas(key, session.getRoutableColors());
-        Task.Plan plan =
-                new Task.Plan(operation, path, pathColors, Long.MAX_VALUE, Answer.ReplicaCount.class::isInstance);
-        pendingStep = session.startTask(plan, (answer, colors) -> {
+    private void countCopies(
+            RequestPlan.Path path, ColorSet pathColors, BiConsumer<Integer, ColorSet> onSeveralCopies) {
+        RequestPlan plan = new RequestPlan(
+                RequestPlan.Kind.COUNT,
+                PendingKey.of(key),
+                _ -> new Operation.CountReplicas(key, session.getRoutableColors()),
+                path,
+                pathColors,
+                (_, answer) -> answer instanceof Answer.ReplicaCount);
+        pendingStep = session.submitRequest(plan, (answer, colors) -> {
             if (!(answer instanceof Answer.ReplicaCount count)) {
                 callback.accept(OptionalInt.empty());
             } else if (count.getTotal() > 1) {

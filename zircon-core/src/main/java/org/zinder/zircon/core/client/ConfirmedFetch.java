@@ -12,6 +12,9 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.request.PendingKey;
+import org.zinder.zircon.core.request.RequestGroup;
+import org.zinder.zircon.core.request.RequestPlan;
 
 /**
  * A fetch whose not-found answer needs two more, over paths of disjoint colors. No node is on both, so one liar cannot
@@ -19,30 +22,52 @@ import org.zinder.zircon.core.model.SignedChunk;
  */
 final class ConfirmedFetch implements Cancellable {
     private final Session session;
-    private final ChunkKey key;
+    private final PendingKey key;
+    private final RequestGroup group;
     private final long deadlineNanos;
     private final Consumer<FetchResult> callback;
-    private final List<Task> tasks = new ArrayList<>(1);
+    private final List<Cancellable> requests = new ArrayList<>(1);
     private int confirmationCount;
     private int denialCount;
 
-    ConfirmedFetch(Session session, ChunkKey key, long deadlineNanos, Consumer<FetchResult> callback) {
+    ConfirmedFetch(
+            Session session, PendingKey key, RequestGroup group, long deadlineNanos, Consumer<FetchResult> callback) {
         this.session = session;
         this.key = key;
+        this.group = group;
         this.deadlineNanos = deadlineNanos;
         this.callback = callback;
     }
 
-    void start() {
-        ColorSet colors = session.getRoutableColors();
-        if (!SignedChunk.isSeriesKey(key)) {
-            startTask(Task.Path.ANY_EXIT, colors, this::onFirstResult);
-            return;
+    Cancellable start() {
+        if (key.findKey() instanceof ChunkKey known && SignedChunk.isSeriesKey(known)) {
+            startSeriesRequests();
+        } else {
+            startRequest(RequestPlan.Path.ANY_EXIT, ColorSet.ALL, group, this::onFirstResult);
         }
-        SeriesQuorum quorum = new SeriesQuorum(colors.size());
-        for (Color color : colors.toList()) {
-            startTask(Task.Path.WITHIN_COLORS, ColorSet.of(color), answer -> {
-                if (quorum.addAnswer(answer) instanceof FetchResult result) {
+        return this;
+    }
+
+    @Override
+    public void cancel() {
+        requests.forEach(Cancellable::cancel);
+    }
+
+    private void startRequest(
+            RequestPlan.Path path, ColorSet colors, RequestGroup requestGroup, Consumer<FetchResult> consumer) {
+        RequestPlan plan = new RequestPlan(
+                RequestPlan.Kind.FETCH, key, Operation.Fetch::new, path, colors, ConfirmedFetch::isFinal);
+        requests.add(session.submitRequest(
+                plan, requestGroup, deadlineNanos, (answer, _) -> consumer.accept((FetchResult) answer)));
+    }
+
+    /** A new reader may not know her color yet. The request in that color finds no exit, and is never sent. */
+    private void startSeriesRequests() {
+        SeriesQuorum quorum = new SeriesQuorum(Color.COUNT - 1);
+        for (Color color : Color.ALL) {
+            startWithinColors(ColorSet.of(color), answer -> {
+                if (session.getRoutableColors().contains(color)
+                        && quorum.addAnswer(answer) instanceof FetchResult result) {
                     cancel();
                     callback.accept(result);
                 }
@@ -50,18 +75,12 @@ final class ConfirmedFetch implements Cancellable {
         }
     }
 
-    @Override
-    public void cancel() {
-        tasks.forEach(Task::cancel);
-    }
-
-    private void startTask(Task.Path path, ColorSet colors, Consumer<FetchResult> consumer) {
-        Task.Plan plan = new Task.Plan(new Operation.Fetch(key), path, colors, deadlineNanos, this::isFinal);
-        tasks.add(session.startTask(plan, (answer, _) -> consumer.accept((FetchResult) answer)));
+    private void startWithinColors(ColorSet colors, Consumer<FetchResult> consumer) {
+        startRequest(RequestPlan.Path.WITHIN_COLORS, colors, new RequestGroup(session, 0), consumer);
     }
 
     /** The exit is not trusted to have verified the chunk ({@code verified-bytes}). */
-    private boolean isFinal(Answer answer) {
+    private static boolean isFinal(ChunkKey key, Answer answer) {
         return answer instanceof FetchResult.NotFound
                 || (answer instanceof FetchResult.Found(Chunk chunk) && chunk.matchesKey(key));
     }
@@ -69,8 +88,8 @@ final class ConfirmedFetch implements Cancellable {
     private void onFirstResult(FetchResult result) {
         if (result instanceof FetchResult.NotFound) {
             Color color = session.drawExitColor();
-            startTask(Task.Path.WITHIN_COLORS, ColorSet.of(color), this::onConfirmation);
-            startTask(Task.Path.WITHIN_COLORS, session.getRoutableColors().without(color), this::onConfirmation);
+            startWithinColors(ColorSet.of(color), this::onConfirmation);
+            startWithinColors(session.getRoutableColors().without(color), this::onConfirmation);
         } else {
             callback.accept(result);
         }

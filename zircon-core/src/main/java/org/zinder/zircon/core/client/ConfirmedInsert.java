@@ -8,6 +8,8 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.request.PendingKey;
+import org.zinder.zircon.core.request.RequestPlan;
 
 /**
  * An insert over a path of one color, and then a count of its copies over the other two. No node is on both paths, so
@@ -23,7 +25,7 @@ final class ConfirmedInsert implements Cancellable {
     private final StampedChunk stampedChunk;
     private final int replicaCount;
     private final Consumer<InsertResult> callback;
-    private @Nullable Task task;
+    private Cancellable request = () -> {};
     private int roundCount;
     private int lowAnswerCount;
     private @Nullable Color fullColor;
@@ -39,21 +41,20 @@ final class ConfirmedInsert implements Cancellable {
         roundCount++;
         lowAnswerCount = 0;
         Operation.Insert insert = new Operation.Insert(stampedChunk);
-        task = session.startTask(
-                new Task.Plan(
-                        insert,
-                        Task.Path.EXIT_COLOR_ONLY,
+        request = session.submitRequest(
+                new RequestPlan(
+                        RequestPlan.Kind.INSERT,
+                        PendingKey.of(insert.key()),
+                        _ -> insert,
+                        RequestPlan.Path.EXIT_COLOR_ONLY,
                         colors,
-                        Long.MAX_VALUE,
-                        answer -> isSaved(answer) || answer instanceof Answer.NetworkFull),
+                        (_, answer) -> isSaved(answer) || answer instanceof Answer.NetworkFull),
                 this::onInserted);
     }
 
     @Override
     public void cancel() {
-        if (task != null) {
-            task.cancel();
-        }
+        request.cancel();
     }
 
     private boolean isSaved(Answer answer) {
@@ -78,8 +79,14 @@ final class ConfirmedInsert implements Cancellable {
 
     private void confirmCopies(ColorSet otherColors) {
         Operation.CountReplicas count = new Operation.CountReplicas(stampedChunk.getKey(), ColorSet.ALL);
-        Task.Plan plan = new Task.Plan(count, Task.Path.WITHIN_COLORS, otherColors, Long.MAX_VALUE, this::isFinalCount);
-        task = session.startTask(plan, (counted, _) -> {
+        RequestPlan plan = new RequestPlan(
+                RequestPlan.Kind.COUNT,
+                PendingKey.of(count.key()),
+                _ -> count,
+                RequestPlan.Path.WITHIN_COLORS,
+                otherColors,
+                (_, answer) -> isFinalCount(answer));
+        request = session.submitRequest(plan, (counted, _) -> {
             if (isSaved(counted) || roundCount >= MAX_ROUNDS) {
                 callback.accept(isSaved(counted) ? InsertResult.SAVED : InsertResult.RETRY_LATER);
             } else {

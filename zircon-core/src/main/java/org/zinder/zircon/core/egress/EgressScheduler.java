@@ -33,6 +33,7 @@ public final class EgressScheduler<L, E extends Envelope> {
     private final Map<Priority, Rotation<L, E>> rotations = new EnumMap<>(Priority.class);
     private final Map<L, Map<Priority, FlowQueue<L, E>>> queuesByLink = new HashMap<>(2);
     private final Map<TrafficSource, Long> queuedBytesBySource = new HashMap<>(2);
+    private final SparseFlows sparseFlows = new SparseFlows();
     private long queuedBytes;
 
     public EgressScheduler(Function<L, TrafficSource> sourceOfLink, IntSupplier uplinkBytesPerSecond) {
@@ -54,6 +55,11 @@ public final class EgressScheduler<L, E extends Envelope> {
         queuesByLink.computeIfAbsent(link, _ -> new EnumMap<>(Priority.class)).put(priority, queue);
         queue.add(envelope);
         updateQueue(queue, previousBytes);
+        long flowId = FlowIds.of(envelope.message());
+        if (priority == Priority.FETCH && sparseFlows.recordChunk(queue.source, flowId) && queue.isScheduled) {
+            queue.moveFlowToFront(flowId);
+            getRotation(priority).moveToFront(queue);
+        }
         return true;
     }
 
@@ -177,6 +183,9 @@ public final class EgressScheduler<L, E extends Envelope> {
         }
 
         queuedBytes += deltaBytes;
+        if (queuedBytes == 0) {
+            sparseFlows.clear();
+        }
         queuedBytesBySource.merge(queue.source, deltaBytes, Long::sum);
         queuedBytesBySource.remove(queue.source, 0L);
         if (queue.getQueuedBytes() == 0) {

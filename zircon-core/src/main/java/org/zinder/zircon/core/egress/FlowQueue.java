@@ -75,6 +75,10 @@ public final class FlowQueue<L, E extends Envelope> {
         addWaitingBytes(flow, getCostBytes(envelope));
     }
 
+    void moveFlowToFront(long flowId) {
+        flows.putFirst(flowId, Objects.requireNonNull(flows.get(flowId)));
+    }
+
     int withdraw(long flowId, Predicate<Message> filter) {
         Flow<E> flow = flows.get(flowId);
         if (flow == null) {

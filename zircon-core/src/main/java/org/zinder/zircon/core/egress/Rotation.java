@@ -34,6 +34,13 @@ final class Rotation<L, E extends Envelope> {
         queuesBySource.computeIfAbsent(queue.source, _ -> new ArrayDeque<>(1)).add(queue);
     }
 
+    void moveToFront(FlowQueue<L, E> queue) {
+        ArrayDeque<FlowQueue<L, E>> queues = Objects.requireNonNull(queuesBySource.get(queue.source));
+        queues.remove(queue);
+        queues.addFirst(queue);
+        queuesBySource.putFirst(queue.source, queues);
+    }
+
     /** Also ends the turn of the queue's source. */
     void remove(FlowQueue<L, E> queue) {
         ArrayDeque<FlowQueue<L, E>> queues = Objects.requireNonNull(queuesBySource.remove(queue.source));

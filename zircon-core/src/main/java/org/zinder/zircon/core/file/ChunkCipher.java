@@ -12,6 +12,7 @@ import javax.crypto.Mac;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.HKDFParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
 import org.zinder.zircon.core.model.Chunk;
 
 /**
@@ -24,39 +25,65 @@ public final class ChunkCipher {
     private static final int KEY_BYTES = 32;
     private static final String MAC_ALGORITHM = "HmacSHA256";
 
+    static final int OVERHEAD_BYTES = NONCE_BYTES + TAG_BYTES;
+
     /** The plaintext of one chunk. */
-    public static final int BLOCK_BYTES = Chunk.SIZE_BYTES - NONCE_BYTES - TAG_BYTES;
+    public static final int BLOCK_BYTES = Chunk.SIZE_BYTES - OVERHEAD_BYTES;
 
     private final SecretKey encryptionKey;
     private final SecretKey nonceKey;
+    private final SecretKey maskKey;
 
     public ChunkCipher(FileKey fileKey) {
         encryptionKey = deriveKey(fileKey, "AES", "zircon file 1 encryption");
         nonceKey = deriveKey(fileKey, MAC_ALGORITHM, "zircon file 1 nonce");
+        maskKey = deriveKey(fileKey, "AES", "zircon file 2 mask");
     }
 
     /** Pads {@code block} with zeros to {@link #BLOCK_BYTES} and encrypts it. */
     public Chunk encrypt(int level, long blockIndex, byte[] block) {
         byte[] paddedBlock = block.length == BLOCK_BYTES ? block : Arrays.copyOf(block, BLOCK_BYTES);
-        byte[] position = encodePosition(level, blockIndex);
-        byte[] bytes = new byte[Chunk.SIZE_BYTES];
-        try {
-            Mac mac = Mac.getInstance(MAC_ALGORITHM);
-            mac.init(nonceKey);
-            mac.update(position);
-            System.arraycopy(mac.doFinal(paddedBlock), 0, bytes, 0, NONCE_BYTES);
-            createCipher(Cipher.ENCRYPT_MODE, bytes, position).doFinal(paddedBlock, 0, BLOCK_BYTES, bytes, NONCE_BYTES);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK provides AES-GCM and HMAC-SHA-256", e);
-        }
-        return Chunk.of(bytes);
+        return Chunk.of(seal(new BlockPosition(level, blockIndex), paddedBlock));
     }
 
     /** Throws {@link MalformedContentException} unless the chunk was encrypted with this key for this position. */
     public byte[] decrypt(int level, long blockIndex, Chunk chunk) {
+        return open(new BlockPosition(level, blockIndex), chunk.getBytes());
+    }
+
+    /** The first {@code lengthBytes} of the AES-CTR keystream of {@code position}, which needs no byte of its chunk. */
+    byte[] createMask(BlockPosition position, int lengthBytes) {
         try {
-            return createCipher(Cipher.DECRYPT_MODE, chunk.getBytes(), encodePosition(level, blockIndex))
-                    .doFinal(chunk.getBytes(), NONCE_BYTES, BLOCK_BYTES + TAG_BYTES);
+            Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+            byte[] counter = Arrays.copyOf(encodePosition(position), cipher.getBlockSize());
+            cipher.init(Cipher.ENCRYPT_MODE, maskKey, new IvParameterSpec(counter));
+            return cipher.doFinal(new byte[lengthBytes]);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK provides AES-CTR", e);
+        }
+    }
+
+    /** Returns the nonce, the ciphertext and the tag. */
+    byte[] seal(BlockPosition blockPosition, byte[] plaintext) {
+        byte[] position = encodePosition(blockPosition);
+        byte[] bytes = new byte[plaintext.length + OVERHEAD_BYTES];
+        try {
+            Mac mac = Mac.getInstance(MAC_ALGORITHM);
+            mac.init(nonceKey);
+            mac.update(position);
+            System.arraycopy(mac.doFinal(plaintext), 0, bytes, 0, NONCE_BYTES);
+            createCipher(Cipher.ENCRYPT_MODE, bytes, position)
+                    .doFinal(plaintext, 0, plaintext.length, bytes, NONCE_BYTES);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK provides AES-GCM and HMAC-SHA-256", e);
+        }
+        return bytes;
+    }
+
+    byte[] open(BlockPosition position, byte[] sealed) {
+        try {
+            return createCipher(Cipher.DECRYPT_MODE, sealed, encodePosition(position))
+                    .doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES);
         } catch (AEADBadTagException e) {
             throw new MalformedContentException("a chunk was not encrypted with the link's key for its position");
         } catch (GeneralSecurityException e) {
@@ -71,10 +98,10 @@ public final class ChunkCipher {
         return cipher;
     }
 
-    private static byte[] encodePosition(int level, long blockIndex) {
+    private static byte[] encodePosition(BlockPosition position) {
         return ByteBuffer.allocate(1 + Long.BYTES)
-                .put((byte) level)
-                .putLong(blockIndex)
+                .put((byte) position.level())
+                .putLong(position.index())
                 .array();
     }
 

@@ -3,34 +3,69 @@ package org.zinder.zircon.core.file;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.ChunkKey;
 
 /**
  * The capability to read one file or directory, or the editions of one name.
  *
- * @param rootKey the key of the root chunk, or for a name the hash of its public key
+ * @param rootKey the key of the root chunk, or in version 2 the value from which {@link RootMirrors} derives two keys;
+ *     for a name, the hash of its public key
+ * @param summary null unless the version is 2
  */
-public record FileLink(int version, ChunkKey rootKey, FileKey fileKey) {
+public record FileLink(
+        int version,
+        ChunkKey rootKey,
+        FileKey fileKey,
+        @Nullable Summary summary) {
     public static final String SCHEME_PREFIX = "zircon://";
 
     /** The leading version byte fixes the magnitude of the number, and so its length, for versions 1 to 15. */
     static final int ID_LENGTH = 106;
 
-    private static final byte VERSION = 1;
-    private static final byte NAME_VERSION = 15;
+    private static final int NAME_VERSION = 15;
     private static final int CHECKED_BYTES = 1 + ChunkKey.SIZE_BYTES + FileKey.SIZE_BYTES;
     private static final int SIZE_BYTES = CHECKED_BYTES + Integer.BYTES;
 
     /** Letters and digits only, so that a double click selects a whole id and a change of case does not damage it. */
     private static final int RADIX = 36;
 
+    /** What a link of version 2 repeats from its root, so that a reader can request a range before she has the root. */
+    public record Summary(ContentKind kind, long sizeBytes) {
+        private static final int KIND_BITS = 3;
+
+        public Summary {
+            if (sizeBytes < 0 || sizeBytes > FileLayout.MAX_SIZE_BYTES) {
+                throw new IllegalArgumentException("the link is damaged: its size exceeds 16 TiB");
+            }
+        }
+
+        private static Summary decode(long bits) {
+            return new Summary(ContentKind.fromCode((int) bits & ((1 << KIND_BITS) - 1)), bits >> KIND_BITS);
+        }
+
+        public FileLayout getLayout() {
+            return new FileLayout(sizeBytes);
+        }
+
+        private long encode() {
+            return (sizeBytes << KIND_BITS) | kind.getCode();
+        }
+    }
+
+    /** A link of version 1. */
     public FileLink(ChunkKey rootKey, FileKey fileKey) {
-        this(VERSION, rootKey, fileKey);
+        this(FileFormat.VERSION_1.version, rootKey, fileKey, null);
+    }
+
+    FileLink(ChunkKey rootKey, FileKey fileKey, Summary summary) {
+        this(FileFormat.VERSION_2.version, rootKey, fileKey, summary);
     }
 
     public static FileLink ofName(ChunkKey signerId, FileKey readKey) {
-        return new FileLink(NAME_VERSION, signerId, readKey);
+        return new FileLink(NAME_VERSION, signerId, readKey, null);
     }
 
     /** Whether this link stands for the newest edition of a name, and so must be resolved before it is read. */
@@ -64,17 +99,29 @@ public record FileLink(int version, ChunkKey rootKey, FileKey fileKey) {
         }
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         byte version = buffer.get();
-        if (version != VERSION && version != NAME_VERSION) {
-            throw new IllegalArgumentException(
-                    "the link has format version " + version + ", and this release reads version " + VERSION);
+        ChunkKey rootKey = ChunkKey.read(buffer);
+        FileKey fileKey = FileKey.read(buffer);
+        if (version == FileFormat.VERSION_2.version) {
+            return new FileLink(rootKey, fileKey.truncate(), Summary.decode(fileKey.word3() & FileKey.TRUNCATED_BITS));
         }
-        return new FileLink(version, ChunkKey.read(buffer), FileKey.read(buffer));
+        if (version != FileFormat.VERSION_1.version && version != NAME_VERSION) {
+            throw new IllegalArgumentException(
+                    "the link has format version " + version + ", and this release reads versions 1 and 2");
+        }
+        return new FileLink(version, rootKey, fileKey, null);
     }
 
     /** The version and the keys, without a checksum. */
     public byte[] toBytes() {
-        return fileKey.write(rootKey.write(ByteBuffer.allocate(CHECKED_BYTES).put((byte) version)))
+        ByteBuffer buffer =
+                fileKey.write(rootKey.write(ByteBuffer.allocate(CHECKED_BYTES).put((byte) version)));
+        return buffer.putLong(CHECKED_BYTES - Long.BYTES, fileKey.word3() | (summary == null ? 0 : summary.encode()))
                 .array();
+    }
+
+    /** The keys of the root's mirrors. This link must not be a name. */
+    public List<ChunkKey> listRootKeys() {
+        return new FileDecoder(this).listRootKeys();
     }
 
     /** The link without its scheme, as used in HTTP paths. */

@@ -62,5 +62,6 @@ public sealed interface Answer
     /** An insert failed because too few nodes in the key's neighborhood have space. One liar can give this answer. */
     record NetworkFull() implements Answer {}
 
-    record TunnelOpened(Opaque handshakeAnswer) implements Answer {}
+    /** {@code speedClass} is that of the slowest uplink from the sender to the exit, and so says nothing about the reader. */
+    record TunnelOpened(Opaque handshakeAnswer, int speedClass) implements Answer {}
 }

@@ -10,6 +10,7 @@ public sealed interface Message
                 Message.Response,
                 Message.TunnelFrame,
                 Message.TunnelClose,
+                Message.TunnelCancel,
                 BulletinMessage,
                 PeerStatus,
                 ContactNotice,
@@ -32,4 +33,7 @@ public sealed interface Message
     record TunnelFrame(int tunnelId, boolean towardExit, Opaque sealed) implements Message {}
 
     record TunnelClose(int tunnelId, boolean towardExit) implements Message {}
+
+    /** Travels toward the exit. The reader needs no answer to any request that she has sent through the tunnel. */
+    record TunnelCancel(int tunnelId) implements Message {}
 }

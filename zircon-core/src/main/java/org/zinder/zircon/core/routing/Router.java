@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.zinder.zircon.core.egress.FlowIds;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.TrafficClass;
-import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
@@ -43,11 +43,8 @@ public final class Router {
 
     private static final int MAX_SERVED_REQUESTS_PER_PEER = 256;
 
-    /** A link with this much backlog would deliver a chunk after the reader has retried elsewhere. */
-    private static final double MAX_LINK_BACKLOG_SECONDS = 1;
-
-    /** With this many links ahead, a detour through the previous hop's next best peer is faster than waiting. */
-    private static final int MAX_BACKLOGGED_LINKS = 10;
+    /** With a longer wait for the uplink, a detour through the previous hop's next best peer is faster. */
+    private static final long MAX_QUEUE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(8);
 
@@ -155,9 +152,7 @@ public final class Router {
     }
 
     private boolean canSendChunkSoon(Peer receiver) {
-        Transport transport = host.transport();
-        return transport.countBackloggedLinks() < MAX_BACKLOGGED_LINKS
-                && receiver.getQueuedBytes() < MAX_LINK_BACKLOG_SECONDS * transport.getUplinkBytesPerSecond();
+        return receiver.getQueueDelayNanos(FlowIds.DEFAULT) < MAX_QUEUE_DELAY_NANOS;
     }
 
     private void serveFetch(ChunkKey key, Query.Route route, Consumer<Answer> callback) {

@@ -3,6 +3,7 @@ package org.zinder.zircon.core.tunnel;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
@@ -15,6 +16,7 @@ public final class Channel {
     private final Color exitColor;
     private final ColorSet routableColors;
     private final long openingNanos;
+    private final int speedClass;
     private final Runnable closer;
     private @Nullable Listener listener;
 
@@ -26,12 +28,19 @@ public final class Channel {
         void onBroken();
     }
 
-    Channel(Cryptography.Established established, Color ownColor, Segment segment, long openingNanos, Runnable closer) {
+    Channel(
+            Cryptography.Established established,
+            Color ownColor,
+            Segment segment,
+            long openingNanos,
+            int speedClass,
+            Runnable closer) {
         this.cipher = established.cipher();
         this.exitColor = established.exit().color();
         this.routableColors = ColorSet.ALL.without(ownColor);
         this.segment = segment;
         this.openingNanos = openingNanos;
+        this.speedClass = speedClass;
         this.closer = closer;
     }
 
@@ -47,6 +56,15 @@ public final class Channel {
         return exitColor;
     }
 
+    /** As in {@link Answer.TunnelOpened}. */
+    int getSpeedClass() {
+        return speedClass;
+    }
+
+    ColorSet getRoutableColors() {
+        return routableColors;
+    }
+
     /** The duration of the handshake, an upper bound of the round trip to the exit. */
     public long getOpeningNanos() {
         return openingNanos;
@@ -54,10 +72,14 @@ public final class Channel {
 
     /** Every request of this node passes here, so the color rule holds whatever the caller computed. */
     public void send(TunnelMessage message) {
-        if (message instanceof TunnelMessage.Submit submit && !routableColors.containsAll(submit.allowedColors())) {
+        if (message instanceof TunnelMessage.Routed request && !routableColors.containsAll(request.allowedColors())) {
             throw new IllegalArgumentException("allowedColors contains the reader's color");
         }
         segment.sendFrame(cipher.seal(message));
+    }
+
+    void cancelRequests() {
+        segment.sendCancel();
     }
 
     public void close() {

@@ -1,34 +1,56 @@
 package org.zinder.zircon.core.tunnel;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.KeyPath;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.routing.Router;
 
 /** This node as the exit of one tunnel. It sees keys and chunks, and of the reader only her color. */
 final class Exit implements Segment.Receiver {
-    /** Above a reader's largest fetch and insert windows together. Further requests get retry-later. */
-    private static final int MAX_OPEN_REQUESTS = 256;
+
+    private static final int MAX_PARENT_COUNT = 4;
 
     private final Router router;
+    private final ExitPacer pacer;
     private final Cryptography.TunnelCipher cipher;
     private final Segment segment;
     private final Cancellable expiry;
+    /** The requests that wait for each chunk that a {@link KeyPath} passes. */
+    private final Map<ParentFetch, List<Consumer<Answer>>> parentWaiters = new HashMap<>(0);
+
+    /** The parents that have arrived, for as long as a request is open. */
+    private final Map<KeyPath, Answer> parents = new HashMap<>(0);
+
     private int openRequestCount;
+    private int cancellationCount;
     private boolean closed;
+
+    private record ParentFetch(KeyPath path, ColorSet allowedColors) {}
 
     Exit(
             Scheduler scheduler,
             SegmentTable segmentTable,
             Router router,
+            ExitPacer pacer,
             Peer middle,
             int tunnelId,
             Cryptography.TunnelCipher cipher) {
         this.router = router;
+        this.pacer = pacer;
         this.cipher = cipher;
         this.segment = segmentTable.addInboundSegment(middle, tunnelId, this);
         this.expiry = scheduler.schedule(Tunnels.MAX_TUNNEL_LIFETIME, this::close);
@@ -39,6 +61,7 @@ final class Exit implements Segment.Receiver {
         switch (cipher.open(frame)) {
             case TunnelMessage.Probe(int requestId) -> send(new TunnelMessage.Receipt(requestId));
             case TunnelMessage.Submit submit -> handleSubmit(submit);
+            case TunnelMessage.FetchBatch batch -> handleBatch(batch);
             case TunnelMessage.Unknown(int requestId) ->
                 send(new TunnelMessage.Result(requestId, FetchResult.RETRY_LATER));
             case null, default -> close();
@@ -50,19 +73,87 @@ final class Exit implements Segment.Receiver {
         close();
     }
 
+    @Override
+    public void onCancel() {
+        cancellationCount++;
+        endRequests(pacer.removeFetches(this));
+    }
+
     private void handleSubmit(TunnelMessage.Submit submit) {
-        if (openRequestCount >= MAX_OPEN_REQUESTS) {
-            send(new TunnelMessage.Result(submit.requestId(), FetchResult.RETRY_LATER));
+        send(new TunnelMessage.Receipt(submit.requestId()));
+        startRequest(
+                submit.requestId(),
+                callback -> router.routeFromExit(submit.operation(), submit.allowedColors(), callback));
+    }
+
+    private void handleBatch(TunnelMessage.FetchBatch batch) {
+        send(new TunnelMessage.Receipt(batch.requestId()));
+        int requestId = batch.requestId();
+        for (KeyPath path : batch.paths()) {
+            startRequest(
+                    requestId++,
+                    callback -> pacer.addFetch(
+                            this,
+                            onEnd -> fetchPath(path, batch.allowedColors(), answer -> {
+                                onEnd.run();
+                                callback.accept(answer);
+                            })));
+        }
+    }
+
+    private void startRequest(int requestId, Consumer<Consumer<Answer>> operation) {
+        if (openRequestCount >= Tunnel.MAX_OPEN_REQUEST_COUNT) {
+            send(new TunnelMessage.Result(requestId, FetchResult.RETRY_LATER));
             return;
         }
-        send(new TunnelMessage.Receipt(submit.requestId()));
         openRequestCount++;
-        router.routeFromExit(submit.operation(), submit.allowedColors(), answer -> {
-            openRequestCount--;
-            if (!send(new TunnelMessage.Result(submit.requestId(), answer))) {
-                send(new TunnelMessage.Result(submit.requestId(), FetchResult.RETRY_LATER));
+        int earlierCancellationCount = cancellationCount;
+        operation.accept(answer -> {
+            endRequests(1);
+            if (cancellationCount == earlierCancellationCount && !send(new TunnelMessage.Result(requestId, answer))) {
+                send(new TunnelMessage.Result(requestId, FetchResult.RETRY_LATER));
             }
         });
+    }
+
+    private void endRequests(int count) {
+        openRequestCount -= count;
+        if (openRequestCount == 0) {
+            parents.clear();
+        }
+    }
+
+    /** An absent parent says nothing about its children, since it may be one mirror of a root. */
+    private void fetchPath(KeyPath path, ColorSet allowedColors, Consumer<Answer> callback) {
+        if (!(path.findParent() instanceof KeyPath parentPath)) {
+            router.routeFromExit(new Operation.Fetch(path.baseKey()), allowedColors, callback);
+            return;
+        }
+        fetchParent(new ParentFetch(parentPath, allowedColors), answer -> {
+            if (answer instanceof FetchResult.Found(Chunk parent) && !closed) {
+                fetchPath(KeyPath.of(parent.readKey(path.slots().getLast())), allowedColors, callback);
+            } else {
+                callback.accept(FetchResult.RETRY_LATER);
+            }
+        });
+    }
+
+    private void fetchParent(ParentFetch fetch, Consumer<Answer> callback) {
+        if (parents.get(fetch.path()) instanceof Answer known) {
+            callback.accept(known);
+            return;
+        }
+        List<Consumer<Answer>> waiters = parentWaiters.computeIfAbsent(fetch, _ -> new ArrayList<>());
+        waiters.add(callback);
+        if (waiters.size() == 1) {
+            fetchPath(fetch.path(), fetch.allowedColors(), answer -> {
+                parentWaiters.remove(fetch);
+                if (answer instanceof FetchResult.Found && parents.size() < MAX_PARENT_COUNT) {
+                    parents.put(fetch.path(), answer);
+                }
+                waiters.forEach(waiter -> waiter.accept(answer));
+            });
+        }
     }
 
     private boolean send(TunnelMessage message) {
@@ -71,6 +162,7 @@ final class Exit implements Segment.Receiver {
 
     private void close() {
         closed = true;
+        pacer.removeFetches(this);
         expiry.cancel();
         segment.close();
     }

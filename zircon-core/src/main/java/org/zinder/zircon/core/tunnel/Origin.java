@@ -7,6 +7,7 @@ import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Opaque;
@@ -38,15 +39,20 @@ final class Origin implements Segment.Receiver, SegmentTable.OpenListener {
 
     /** Every node that can know this node's address has its color, so an exit of another color is none of them. */
     @Override
-    public void onOpened(Opaque handshakeAnswer) {
-        Cryptography.Established established = handshake == null ? null : handshake.finish(handshakeAnswer);
+    public void onOpened(Answer.TunnelOpened answer) {
+        Cryptography.Established established = handshake == null ? null : handshake.finish(answer.handshakeAnswer());
         handshake = null;
         if (established == null || !hasThreeColors(established)) {
             onOpenFailed(true);
             return;
         }
         channel = new Channel(
-                established, ownColor, extension.segment(), scheduler.getNanoTime() - startedAtNanos, this::close);
+                established,
+                ownColor,
+                extension.segment(),
+                scheduler.getNanoTime() - startedAtNanos,
+                answer.speedClass(),
+                this::close);
         callback.accept(channel);
     }
 

@@ -8,6 +8,7 @@ import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.Query.TunnelPosition;
@@ -68,9 +69,13 @@ final class Relay implements Segment.Receiver, SegmentTable.OpenListener {
     }
 
     @Override
-    public void onOpened(Opaque handshakeAnswer) {
+    public void onOpened(Answer.TunnelOpened answer) {
         opened = true;
-        predecessor.respond(tunnelId, new Answer.TunnelOpened(handshakeAnswer), TrafficClass.CONTROL);
+        int speedClass = Math.max(
+                answer.speedClass(),
+                Uplinks.getSpeedClass(context.host().transport().getUplinkBytesPerSecond()));
+        predecessor.respond(
+                tunnelId, new Answer.TunnelOpened(answer.handshakeAnswer(), speedClass), TrafficClass.CONTROL);
     }
 
     @Override
@@ -87,6 +92,13 @@ final class Relay implements Segment.Receiver, SegmentTable.OpenListener {
     public void onFrame(Segment source, Opaque frame) {
         if (opened && outbound != null) {
             (source == inbound ? outbound.segment() : inbound).sendFrame(frame);
+        }
+    }
+
+    @Override
+    public void onCancel() {
+        if (opened && outbound != null) {
+            outbound.segment().sendCancel();
         }
     }
 

@@ -2,6 +2,7 @@ package org.zinder.zircon.core.tunnel;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.egress.FlowIds;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.message.Message;
@@ -38,6 +39,9 @@ final class Segment {
     interface Receiver {
         void onFrame(Segment source, Opaque frame);
 
+        /** The reader has cancelled all her open requests. */
+        default void onCancel() {}
+
         /** The peer closed the tunnel, or the link is gone. */
         void onSegmentClosed(Segment source);
     }
@@ -63,6 +67,23 @@ final class Segment {
                         insert ? TrafficClass.INSERT : TrafficClass.FETCH);
     }
 
+    void sendCancel() {
+        key.peer().send(new Message.TunnelCancel(key.tunnelId()), TrafficClass.CONTROL);
+    }
+
+    void handleCancel() {
+        withdrawChunks();
+        receiver.onCancel();
+    }
+
+    private void withdrawChunks() {
+        key.peer()
+                .withdraw(
+                        FlowIds.of(key.tunnelId(), key.towardExit()),
+                        message -> message instanceof Message.TunnelFrame frame
+                                && frame.sealed().getSizeBytes() > MAX_SMALL_FRAME_BYTES);
+    }
+
     void close() {
         if (unregister()) {
             key.peer().send(new Message.TunnelClose(key.tunnelId(), key.towardExit()), TrafficClass.CONTROL);
@@ -82,6 +103,7 @@ final class Segment {
     private boolean unregister() {
         boolean registered = registry.remove(key, this);
         if (registered) {
+            withdrawChunks();
             key.peer().release(Interest.PRIVATE);
         }
         return registered;

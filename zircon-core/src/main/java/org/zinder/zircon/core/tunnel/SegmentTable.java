@@ -34,7 +34,7 @@ final class SegmentTable {
 
     /** Follows a request to open the next hop. Exactly one of the two methods is called, unless it is cancelled. */
     interface OpenListener {
-        void onOpened(Opaque handshakeAnswer);
+        void onOpened(Answer.TunnelOpened answer);
 
         /** {@code accepted} is false if the peer was silent or refused at once, so that another peer may succeed. */
         void onOpenFailed(boolean accepted);
@@ -96,9 +96,9 @@ final class SegmentTable {
                 new ResponseListener() {
                     @Override
                     public void onAnswer(Answer answer, boolean accepted) {
-                        if (answer instanceof Answer.TunnelOpened(Opaque handshakeAnswer)) {
+                        if (answer instanceof Answer.TunnelOpened opened) {
                             openSlackNanos = Math.max(MIN_OPEN_SLACK_NANOS, openSlackNanos * 3 / 4);
-                            listener.onOpened(handshakeAnswer);
+                            listener.onOpened(opened);
                         } else {
                             listener.onOpenFailed(accepted);
                         }
@@ -117,6 +117,12 @@ final class SegmentTable {
     void handleFrame(Peer sender, Message.TunnelFrame frame) {
         if (segments.get(new Segment.Key(sender, frame.tunnelId(), !frame.towardExit())) instanceof Segment segment) {
             segment.handleFrame(frame.sealed());
+        }
+    }
+
+    void handleCancel(Peer sender, int tunnelId) {
+        if (segments.get(new Segment.Key(sender, tunnelId, false)) instanceof Segment segment) {
+            segment.handleCancel();
         }
     }
 

@@ -11,6 +11,7 @@ import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
@@ -46,6 +47,7 @@ public final class Tunnels {
     private final GuardLoad guardLoad;
     private final Relay.Context relayContext;
     private final TunnelAdmission admission;
+    private final ExitPacer exitPacer;
     private final Alarm settledAlarm;
     private int sizeAtLastDraw;
     private int lastNeighborCount;
@@ -78,6 +80,7 @@ public final class Tunnels {
         this.guardLoad = new GuardLoad(host.scheduler(), this::countGuardClients, listener::onGuardLoadChanged);
         this.spares = new SpareLinks(host, peers, dialer, directory);
         this.relayContext = new Relay.Context(host, peers.getSelf().color(), segmentTable, guards, spares);
+        this.exitPacer = new ExitPacer(host);
         this.admission = new TunnelAdmission(host.scheduler(), segmentTable, dialer);
         this.settledAlarm = new Alarm(host.scheduler(), this::redrawAllGuards);
     }
@@ -167,6 +170,10 @@ public final class Tunnels {
         segmentTable.handleFrame(sender, frame);
     }
 
+    public void handleCancel(Peer sender, Message.TunnelCancel cancel) {
+        segmentTable.handleCancel(sender, cancel.tunnelId());
+    }
+
     public void handleClose(Peer sender, Message.TunnelClose close) {
         segmentTable.handleClose(sender, close);
     }
@@ -205,8 +212,13 @@ public final class Tunnels {
         if (acceptance == null) {
             refuse(middle, tunnelId);
         } else {
-            var _ = new Exit(host.scheduler(), segmentTable, router, middle, tunnelId, acceptance.cipher());
-            middle.respond(tunnelId, new Answer.TunnelOpened(acceptance.answer()), TrafficClass.CONTROL);
+            var _ = new Exit(host.scheduler(), segmentTable, router, exitPacer, middle, tunnelId, acceptance.cipher());
+            middle.respond(
+                    tunnelId,
+                    new Answer.TunnelOpened(
+                            acceptance.answer(),
+                            Uplinks.getSpeedClass(host.transport().getUplinkBytesPerSecond())),
+                    TrafficClass.CONTROL);
         }
     }
 

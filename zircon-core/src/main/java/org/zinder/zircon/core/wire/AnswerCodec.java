@@ -42,8 +42,8 @@ final class AnswerCodec {
                 writer.writeByte(CONTACTS).writeList(contacts, WireWriter::writeContact);
             case Answer.SignedContacts(List<SignedContact> contacts) ->
                 writer.writeByte(SIGNED_CONTACTS).writeList(contacts, ContactCodec::writeSignedContact);
-            case Answer.TunnelOpened(Opaque handshakeAnswer) ->
-                writer.writeByte(TUNNEL_OPENED).writeOpaque(handshakeAnswer);
+            case Answer.TunnelOpened(Opaque handshakeAnswer, int speedClass) ->
+                writer.writeByte(TUNNEL_OPENED).writeOpaque(handshakeAnswer).writeByte(speedClass);
             case Answer.NetworkFull() -> writer.writeByte(NETWORK_FULL);
             case Answer.Outcome(boolean success) -> writer.writeByte(OUTCOME).writeBoolean(success);
             case StorageAnswer storageAnswer ->
@@ -63,7 +63,7 @@ final class AnswerCodec {
             case SIGNED_CONTACTS ->
                 new Answer.SignedContacts(
                         reader.readList(ContactCodec.MAX_SIGNED_CONTACT_COUNT, ContactCodec::readSignedContact));
-            case TUNNEL_OPENED -> new Answer.TunnelOpened(reader.readOpaque());
+            case TUNNEL_OPENED -> new Answer.TunnelOpened(reader.readOpaque(), reader.readByte());
             case NETWORK_FULL -> new Answer.NetworkFull();
             case OUTCOME -> new Answer.Outcome(reader.readBoolean());
             case STORAGE_ANSWER -> StorageCodec.readAnswer(reader);

@@ -25,6 +25,7 @@ public final class MessageCodec {
     private static final int PEER_STATUS = 6;
     private static final int CONTACT_NOTICE = 14;
     private static final int STORAGE_NOTICE = 7;
+    private static final int TUNNEL_CANCEL = 8;
     private static final int BULLETIN_GET = 12;
     private static final int BULLETIN_COPY = 13;
 
@@ -69,6 +70,8 @@ public final class MessageCodec {
             case ContactNotice notice -> ContactCodec.writeNotice(writer.writeByte(CONTACT_NOTICE), notice);
             case Message.TunnelClose(int tunnelId, boolean towardExit) ->
                 writer.writeByte(TUNNEL_CLOSE).writeInt(tunnelId).writeBoolean(towardExit);
+            case Message.TunnelCancel(int tunnelId) ->
+                writer.writeByte(TUNNEL_CANCEL).writeInt(tunnelId);
             case PeerStatus status ->
                 writer.writeByte(PEER_STATUS)
                         .writeLong(status.incarnation())
@@ -100,6 +103,7 @@ public final class MessageCodec {
             case TUNNEL_FRAME -> new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaque());
             case CONTACT_NOTICE -> ContactCodec.readNotice(reader);
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
+            case TUNNEL_CANCEL -> new Message.TunnelCancel(reader.readInt());
             case PEER_STATUS ->
                 new PeerStatus(
                         reader.readLong(),

@@ -6,12 +6,13 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ColorSet;
 
-/** The plaintext of tunnel frames, padded with zeros to one of three sizes. */
+/** The plaintext of tunnel frames, padded with zeros to one of four sizes. */
 public final class TunnelMessageCodec {
     private static final int SUBMIT = 1;
     private static final int PROBE = 2;
     private static final int RECEIPT = 3;
     private static final int RESULT = 4;
+    private static final int FETCH_BATCH = 5;
 
     private TunnelMessageCodec() {}
 
@@ -25,6 +26,11 @@ public final class TunnelMessageCodec {
                         writer.writeByte(SUBMIT)
                                 .writeByte(submit.allowedColors().bits()),
                         submit.operation());
+            case TunnelMessage.FetchBatch batch ->
+                KeyPathCodec.writePaths(
+                        writer.writeByte(FETCH_BATCH)
+                                .writeByte(batch.allowedColors().bits()),
+                        batch.paths());
             case TunnelMessage.Probe _ -> writer.writeByte(PROBE);
             case TunnelMessage.Receipt _ -> writer.writeByte(RECEIPT);
             case TunnelMessage.Result result -> AnswerCodec.writeAnswer(writer.writeByte(RESULT), result.answer());
@@ -48,6 +54,10 @@ public final class TunnelMessageCodec {
                     yield new TunnelMessage.Unknown(requestId);
                 }
                 yield new TunnelMessage.Submit(requestId, operation, allowedColors);
+            }
+            case FETCH_BATCH -> {
+                ColorSet allowedColors = reader.readColorSet();
+                yield new TunnelMessage.FetchBatch(requestId, KeyPathCodec.readPaths(reader), allowedColors);
             }
             case PROBE -> new TunnelMessage.Probe(requestId);
             case RECEIPT -> new TunnelMessage.Receipt(requestId);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -12,7 +13,6 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinder.zircon.core.model.ChunkKey;
 
 class ManifestTest {
     private static final Metadata LONGEST_METADATA =
@@ -22,17 +22,21 @@ class ManifestTest {
     void rootOfEverySizeFitsOneChunk(
             @ForAll @LongRange(max = FileLayout.MAX_SIZE_BYTES) long size, @ForAll @IntRange(max = 30) int shift) {
         FileLayout layout = new FileLayout(size >> shift);
-        Manifest manifest = Manifest.decode(Manifest.encode(
-                LONGEST_METADATA, layout, new byte[FileLayout.ROOT_KEY_CAPACITY * ChunkKey.SIZE_BYTES]));
+        byte[] block = Manifest.encode(LONGEST_METADATA, layout, new byte[0]);
+        int plaintextBytes =
+                RootMirrors.BODY_BYTES - ChunkCipher.OVERHEAD_BYTES - (layout.isInline() ? 0 : KeyTable.SIZE_BYTES);
+        Manifest manifest = Manifest.decode(FileFormat.VERSION_2, Arrays.copyOf(block, plaintextBytes));
+
         assertThat(manifest.getMetadata()).isEqualTo(LONGEST_METADATA);
         assertThat(manifest.getLayout()).isEqualTo(layout);
-        assertThat(layout.isInline() || manifest.findStripe(0, 0).isPresent()).isTrue();
+        assertThat(layout.isInline() || layout.locateBlockKey(0).parent().equals(BlockPosition.ROOT))
+                .isTrue();
     }
 
     @Test
     void treeIsShallow() {
-        assertThat(new FileLayout(30_000_000).getTopLevel()).isZero();
-        assertThat(new FileLayout(27_000_000_000L).getTopLevel()).isOne();
+        assertThat(new FileLayout(28_000_000).getTopLevel()).isZero();
+        assertThat(new FileLayout(21_000_000_000L).getTopLevel()).isOne();
         assertThat(new FileLayout(FileLayout.MAX_SIZE_BYTES).getTopLevel()).isEqualTo(2);
     }
 
@@ -41,7 +45,8 @@ class ManifestTest {
     void impossibleSizeIsRefused(long sizeBytes) {
         byte[] block = Manifest.encode(Metadata.ofFile("a"), new FileLayout(0), new byte[0]);
         ByteBuffer.wrap(block).putLong(2, sizeBytes);
-        assertThatThrownBy(() -> Manifest.decode(block)).isInstanceOf(MalformedContentException.class);
+        assertThatThrownBy(() -> Manifest.decode(FileFormat.VERSION_2, block))
+                .isInstanceOf(MalformedContentException.class);
     }
 
     @Property(seed = "2", tries = 2000)
@@ -49,7 +54,8 @@ class ManifestTest {
         byte[] block = Manifest.encode(Metadata.ofFile("a.pdf"), new FileLayout(7_000_000), new byte[0]);
         block[index] = value;
         try {
-            assertThat(Manifest.decode(block).getLayout().getTopLevel()).isBetween(0, 2);
+            assertThat(Manifest.decode(FileFormat.VERSION_2, block).getLayout().getTopLevel())
+                    .isBetween(0, 2);
         } catch (MalformedContentException e) {
             assertThat(e.getMessage()).doesNotContain("a.pdf");
         }

@@ -17,6 +17,8 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.request.PendingKey;
+import org.zinder.zircon.core.request.RequestGroup;
 
 /**
  * A network with only the promised behavior. Requests take effect and are answered in a random order. A fetch sees every
@@ -75,6 +77,11 @@ final class SeriesNetwork implements ChunkSession {
                                 .max(givesOldestHint && SignedChunk.isHintKey(key) ? order.reversed() : order)
                                 .<FetchResult>map(FetchResult.Found::new)
                                 .orElse(FetchResult.NOT_FOUND));
+    }
+
+    @Override
+    public Cancellable fetch(PendingKey key, RequestGroup group, Consumer<FetchResult> callback) {
+        throw new AssertionError("unexpected fetch of a file");
     }
 
     @Override

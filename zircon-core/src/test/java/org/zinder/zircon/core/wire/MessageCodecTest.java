@@ -72,7 +72,7 @@ class MessageCodecTest {
                         new Answer.Contacts(List.of(CONTACT)),
                         new Answer.SignedContacts(List.of(new SignedContact(CONTACT, Opaque.of(new byte[284]), 2))),
                         new Answer.Outcome(true),
-                        new Answer.TunnelOpened(opaque))
+                        new Answer.TunnelOpened(opaque, 4))
                 .forEach(answer -> messages.add(new Message.Response(9, answer)));
         messages.add(new Message.Accepted(1));
         messages.add(new Message.TunnelFrame(2, true, opaque));

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -52,7 +53,8 @@ final class FileEndpoints {
     /** {@code GET /v1/files/{id}[/path]}. With {@code raw=true}, a directory is the whole packed collection. */
     void getFile(Exchange exchange, String idAndPath) throws IOException {
         LinkTarget target = Resource.parseTarget(idAndPath);
-        try (Publication publication = files.open(target.link())) {
+        try (Closeable _ = FileResponse.prefetchBody(exchange, files, target);
+                Publication publication = files.open(target.link())) {
             Resource resource = Resource.resolveTarget(publication, target);
             if (resource.directory() && !"true".equals(exchange.getTarget().getParameter("raw"))) {
                 sendListing(exchange, publication, resource);

@@ -6,17 +6,22 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.util.HexFormat;
 import java.util.function.Consumer;
+import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
+import org.zinder.zircon.node.transfer.FileService;
 import org.zinder.zircon.node.transfer.Publication;
 
 /** Sends a file, or the range of it that the request selects. */
@@ -38,6 +43,23 @@ final class FileResponse {
         this.onBytesSent = onBytesSent;
         this.entityTag = computeEntityTag(resource);
         this.sizeBytes = resource.content().sizeBytes();
+    }
+
+    /** Starts to fetch the body that this request will get if {@code target} is a file of version 2. */
+    static Closeable prefetchBody(Exchange exchange, FileService files, LinkTarget target) {
+        if (exchange.isHead()
+                || !target.path().isEmpty()
+                || exchange.getHeader(HttpHeaderNames.IF_NONE_MATCH) != null
+                || !(target.link().summary() instanceof FileLink.Summary(ContentKind kind, long sizeBytes))
+                || kind != ContentKind.FILE) {
+            return () -> {};
+        }
+        return switch (RangeSelection.parse(exchange.getHeader(HttpHeaderNames.RANGE), sizeBytes)) {
+            case RangeSelection.Whole _ -> files.prefetchRange(target.link(), 0, sizeBytes);
+            case RangeSelection.Part(long offset, long lengthBytes) ->
+                files.prefetchRange(target.link(), offset, lengthBytes);
+            case RangeSelection.Unsatisfiable _ -> () -> {};
+        };
     }
 
     void send() throws IOException {

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -102,7 +103,8 @@ final class TicketEndpoints {
         String[] parts = tokenAndPath.split("/", 2);
         Ticket ticket = useTicket(parts[0]);
         LinkTarget base = ticket.resource().target();
-        try (Publication publication = files.open(base.link())) {
+        try (Closeable _ = FileResponse.prefetchBody(exchange, files, base);
+                Publication publication = files.open(base.link())) {
             // Resolving a path fetches a page of the listing, which would delay every seek in a collection's video.
             Resource resource = parts.length == 1
                     ? ticket.resource()

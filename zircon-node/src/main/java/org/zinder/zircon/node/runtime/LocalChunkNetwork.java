@@ -2,7 +2,6 @@ package org.zinder.zircon.node.runtime;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
-import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
 
 /** Hands requests from any thread to the node's thread. Once the node stops, every request answers retry-later. */
@@ -63,6 +60,11 @@ final class LocalChunkNetwork implements ChunkNetwork {
     @Override
     public Session getSharedSession() {
         return sharedSession;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        nodeThread.execute(task);
     }
 
     @Override
@@ -111,21 +113,11 @@ final class LocalChunkNetwork implements ChunkNetwork {
         }
 
         @Override
-        public CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency) {
-            return submit(FetchResult.RETRY_LATER, (session, callback) -> session.fetch(key, urgency, callback));
-        }
-
-        @Override
         public CompletableFuture<InsertResult> insert(Chunk chunk) {
             if (!canInsert()) {
                 return CompletableFuture.failedFuture(new IllegalStateException("inserting needs a publisher invite"));
             }
-            return submit(InsertResult.RETRY_LATER, (session, callback) -> session.insert(chunk, callback));
-        }
-
-        @Override
-        public CompletableFuture<OptionalInt> countReplicas(ChunkKey key) {
-            return submit(OptionalInt.empty(), (session, callback) -> session.countReplicas(key, callback));
+            return Session.super.insert(chunk);
         }
 
         @Override
@@ -144,7 +136,8 @@ final class LocalChunkNetwork implements ChunkNetwork {
             });
         }
 
-        private <T> CompletableFuture<T> submit(T refusal, BiFunction<ChunkSession, Consumer<T>, Cancellable> call) {
+        @Override
+        public <T> CompletableFuture<T> submit(T refusal, BiFunction<ChunkSession, Consumer<T>, Cancellable> call) {
             Request<T> request = new Request<>(this, refusal);
             pendingRequests.add(request);
             var _ = request.future.whenComplete((_, _) -> pendingRequests.remove(request));

@@ -3,8 +3,11 @@ package org.zinder.zircon.node.transfer;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
+import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -16,6 +19,9 @@ public interface ChunkNetwork {
 
     /** The session for single chunks that belong to no file. Closing it has no effect. */
     Session getSharedSession();
+
+    /** Runs {@code task} on the node's thread, after all that this thread has submitted, unless the node has stopped. */
+    void execute(Runnable task);
 
     /** Whether this node's invite permits inserts. */
     boolean canInsert();
@@ -32,11 +38,20 @@ public interface ChunkNetwork {
 
     /** See {@link ChunkSession}. Futures complete on the node's thread, so dependent stages must not block. */
     interface Session extends AutoCloseable {
-        CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency);
+        /** Starts {@code call} on the node's thread. The result is {@code refusal} if the node stops first. */
+        <T> CompletableFuture<T> submit(T refusal, BiFunction<ChunkSession, Consumer<T>, Cancellable> call);
 
-        CompletableFuture<InsertResult> insert(Chunk chunk);
+        default CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency) {
+            return submit(FetchResult.RETRY_LATER, (session, callback) -> session.fetch(key, urgency, callback));
+        }
 
-        CompletableFuture<OptionalInt> countReplicas(ChunkKey key);
+        default CompletableFuture<InsertResult> insert(Chunk chunk) {
+            return submit(InsertResult.RETRY_LATER, (session, callback) -> session.insert(chunk, callback));
+        }
+
+        default CompletableFuture<OptionalInt> countReplicas(ChunkKey key) {
+            return submit(OptionalInt.empty(), (session, callback) -> session.countReplicas(key, callback));
+        }
 
         @Override
         void close();

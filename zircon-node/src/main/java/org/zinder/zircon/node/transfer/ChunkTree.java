@@ -1,128 +1,124 @@
 package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.concurrent.FutureTask;
-import org.zinder.zircon.core.client.ChunkSession.Urgency;
-import org.zinder.zircon.core.file.ChunkCipher;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.FileDecoder;
 import org.zinder.zircon.core.file.FileLayout;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Manifest;
 import org.zinder.zircon.core.file.Stripe;
-import org.zinder.zircon.core.file.StripeDecoder;
-import org.zinder.zircon.core.file.StripeFetch;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.transfer.FileReader;
+import org.zinder.zircon.core.transfer.ReadAheadBudget;
+import org.zinder.zircon.core.transfer.ReadFailure;
+import org.zinder.zircon.core.transfer.ReadResult;
 
-/** The hash tree of one link: its root and its recently used index blocks. Thread-safe. */
-final class ChunkTree {
-    /** Each block takes about 50 kB and covers 31 MB of content. */
-    private static final int MAX_CACHED_BLOCK_COUNT = 8;
-
-    private record BlockPosition(int level, long blockIndex) {}
-
+/** Thread-safe, blocking access to the {@link FileReader} of one link, which runs on the node's thread. */
+final class ChunkTree implements AutoCloseable {
+    private final ChunkNetwork network;
     private final ChunkNetwork.Session session;
     private final FileLink link;
-    private final ChunkCipher cipher;
-    private final Manifest manifest;
-    private final SequencedMap<BlockPosition, FutureTask<List<Stripe>>> indexBlocks = new LinkedHashMap<>();
+    private final FileDecoder decoder;
+    private final ReadAheadBudget budget;
+    private volatile @Nullable Manifest manifest;
 
-    /** Fetches the root. */
-    ChunkTree(ChunkNetwork.Session session, FileLink link) throws IOException {
+    /** Belongs to the node's thread. */
+    private @Nullable FileReader reader;
+
+    ChunkTree(ChunkNetwork network, ChunkNetwork.Session session, FileLink link, ReadAheadBudget budget) {
+        this.network = network;
         this.session = session;
         this.link = link;
-        CallerThreadSession requests = new CallerThreadSession(session);
-        try {
-            StripeFetch fetch = startFetch(requests, new Stripe(List.of(link.rootKey()), 1), 0);
-            // Deriving the keys overlaps the round trip; the first use also loads the JDK's providers.
-            cipher = new ChunkCipher(link.fileKey());
-            awaitChunk(requests, fetch, 0);
-            manifest = Manifest.decrypt(cipher, StripeDecoder.getOrRecoverChunk(fetch, 0));
-        } finally {
-            requests.close();
-        }
+        this.decoder = new FileDecoder(link);
+        this.budget = budget;
     }
 
-    /** Waits until the chunk at {@code index} has arrived or can be recovered. */
-    static void awaitChunk(CallerThreadSession requests, StripeFetch fetch, int index) throws IOException {
-        while (fetch.getChunk(index) == null && fetch.getState() != StripeFetch.State.COMPLETE) {
-            switch (fetch.getState()) {
-                case NOT_FOUND ->
-                    throw new TransferException(
-                            TransferException.Reason.NOT_FOUND,
-                            fetch.getStripe().getParityCount() == 0
-                                    ? "the network has no file with this link"
-                                    : "the network has lost more chunks of this file than its parity can replace");
-                case RETRY_LATER ->
-                    throw new TransferException(
-                            TransferException.Reason.RETRY_LATER, "the network did not deliver a chunk in time");
-                default -> requests.awaitCallbacks();
-            }
-        }
+    static <T> T awaitValue(Future<ReadResult<T>> future) throws IOException {
+        return switch (Blocking.await(future::get)) {
+            case ReadResult.Success<T>(T value) -> value;
+            case ReadResult.Failure<T>(ReadFailure.Malformed malformed) -> throw malformed.exception();
+            case ReadResult.Failure<T>(ReadFailure.Unavailable cause) -> throw createException(cause);
+        };
     }
 
     ChunkNetwork.Session getSession() {
         return session;
     }
 
+    /** The result is closed with this tree. */
+    ChunkTree openInSameSession(FileLink otherLink) {
+        return new ChunkTree(network, session, otherLink, budget);
+    }
+
     FileLink getLink() {
         return link;
     }
 
-    Manifest getManifest() {
-        return manifest;
+    FileDecoder getDecoder() {
+        return decoder;
     }
 
-    byte[] decryptBlock(int level, long blockIndex, StripeFetch fetch) {
-        int index = (int) (blockIndex % Stripe.MAX_DATA_COUNT);
-        return cipher.decrypt(level, blockIndex, StripeDecoder.getOrRecoverChunk(fetch, index));
-    }
-
-    Stripe getStripe(int level, long stripeIndex) throws IOException {
-        Optional<Stripe> stripe = manifest.findStripe(level, stripeIndex);
-        if (stripe.isPresent()) {
-            return stripe.get();
+    /** Fetches the root, unless that has succeeded before. */
+    Manifest getManifest() throws IOException {
+        Manifest known = manifest;
+        if (known == null) {
+            known = decoder.decodeRoot(awaitValue(submitRead(FileReader::readRoot)));
+            manifest = known;
         }
-        return Blocking.await(loadIndexBlock(level, stripeIndex)::get)
-                .get((int) (stripeIndex % FileLayout.STRIPES_PER_INDEX_BLOCK));
+        return known;
     }
 
-    /** Starts to fetch the keys of a content stripe, and returns whether {@link #getStripe} would not wait. */
-    boolean prefetchStripe(long stripeIndex) {
-        return manifest.findStripe(0, stripeIndex).isPresent()
-                || loadIndexBlock(0, stripeIndex).isDone();
+    /** Waits for the root only if the link has version 1. */
+    FileLayout getLayout() throws IOException {
+        return link.summary() instanceof FileLink.Summary summary
+                ? summary.getLayout()
+                : getManifest().getLayout();
     }
 
-    private synchronized FutureTask<List<Stripe>> loadIndexBlock(int stripeLevel, long stripeIndex) {
-        BlockPosition position = new BlockPosition(stripeLevel + 1, stripeIndex / FileLayout.STRIPES_PER_INDEX_BLOCK);
-        FutureTask<List<Stripe>> task = indexBlocks.get(position);
-        if (task == null || task.state() == FutureTask.State.FAILED) {
-            task = new FutureTask<>(() -> fetchIndexBlock(position));
-            Thread.startVirtualThread(task);
-        }
-        indexBlocks.putLast(position, task);
-        if (indexBlocks.size() > MAX_CACHED_BLOCK_COUNT) {
-            indexBlocks.pollFirstEntry();
-        }
-        return task;
+    List<ChunkKey> readStripeKeys(int level, Stripe stripe) throws IOException {
+        FileLayout layout = getLayout();
+        return awaitValue(submitRead((file, callback) -> file.readStripeKeys(layout, level, stripe, callback)));
     }
 
-    private List<Stripe> fetchIndexBlock(BlockPosition position) throws IOException {
-        Stripe stripe = getStripe(position.level(), position.blockIndex() / Stripe.MAX_DATA_COUNT);
-        int index = (int) (position.blockIndex() % Stripe.MAX_DATA_COUNT);
-        CallerThreadSession requests = new CallerThreadSession(session);
-        try {
-            StripeFetch fetch = startFetch(requests, stripe, index);
-            awaitChunk(requests, fetch, index);
-            byte[] block = decryptBlock(position.level(), position.blockIndex(), fetch);
-            return manifest.decodeIndexBlock(position.level(), position.blockIndex(), block);
-        } finally {
-            requests.close();
-        }
+    /** Runs {@code read} on the node's thread. */
+    <T> Future<ReadResult<T>> submitRead(BiConsumer<FileReader, Consumer<ReadResult<T>>> read) {
+        return session.<ReadResult<T>>submit(
+                new ReadResult.Failure<>(ReadFailure.Unavailable.RETRY_LATER), (coreSession, callback) -> {
+                    if (reader == null) {
+                        reader = new FileReader(coreSession, decoder, budget);
+                    }
+                    read.accept(reader, callback);
+                    return () -> {};
+                });
     }
 
-    private static StripeFetch startFetch(CallerThreadSession requests, Stripe stripe, int index) {
-        return new StripeFetch(requests, stripe, index, index + 1, Urgency.INTERACTIVE, () -> {});
+    void execute(Runnable task) {
+        network.execute(task);
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    private static TransferException createException(ReadFailure.Unavailable cause) {
+        return switch (cause) {
+            case ROOT_NOT_FOUND ->
+                new TransferException(
+                        TransferException.Reason.NOT_FOUND,
+                        "the network has no file with this link; the link has no typo, so it may belong to another"
+                                + " network: ask its sender for that network's invite");
+            case STRIPE_NOT_FOUND ->
+                new TransferException(
+                        TransferException.Reason.NOT_FOUND,
+                        "the network has lost more chunks of this file than its parity can replace");
+            case RETRY_LATER ->
+                new TransferException(
+                        TransferException.Reason.RETRY_LATER, "the network did not deliver a chunk in time");
+        };
     }
 }

@@ -1,48 +1,53 @@
 package org.zinder.zircon.node.transfer;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLayout;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.transfer.ReadAheadBudget;
 
 /**
  * Publishes and opens files. A node has one instance, which is thread-safe and whose methods block. All its state
  * belongs to a running request and ends with the last one that uses it ({@code no-traces}).
  */
 public final class FileService {
-    private static final long MAX_DEFAULT_BUDGET_BYTES = 48L << 20;
+    /** Each holds up to 3 MB outside the budget. Further uploads wait for their turn. */
+    private static final int MAX_RUNNING_UPLOAD_COUNT = 16;
 
     private record Reference(SharedContent content, int count) {}
 
     private final ChunkNetwork network;
     private final NameService names;
-    private final MemoryBudget budget;
+    /** Belongs to the node's thread. */
+    private final ReadAheadBudget budget;
+
+    private final Semaphore uploadPermits = new Semaphore(MAX_RUNNING_UPLOAD_COUNT, true);
     private final SecureRandom random = new SecureRandom();
     private final Map<FileLink, Reference> openLinks = new HashMap<>();
     private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
 
-    /** Lets transfers use three eighths of the heap, up to 48 MiB: a video and a document at full speed. */
+    /** Lets transfers use three eighths of the heap, up to the default capacity. */
     public FileService(ChunkNetwork network) {
-        this(
-                network,
-                Math.clamp(
-                        Runtime.getRuntime().maxMemory() / 8 * 3,
-                        MemoryBudget.MIN_CAPACITY_BYTES,
-                        MAX_DEFAULT_BUDGET_BYTES));
+        this(network, Math.min(Runtime.getRuntime().maxMemory() / 8 * 3, ReadAheadBudget.DEFAULT_CAPACITY_BYTES));
     }
 
     public FileService(ChunkNetwork network, long memoryBudgetBytes) {
         this.network = network;
         names = new NameService(network);
-        budget = new MemoryBudget(memoryBudgetBytes);
+        budget = new ReadAheadBudget(System::nanoTime, memoryBudgetBytes);
     }
 
     /** Reads {@code content} to its end, and returns the link once every chunk is saved. */
@@ -64,17 +69,17 @@ public final class FileService {
             throw TransferException.createNotPublisher();
         }
         Upload upload = new Upload(
+                network,
+                budget,
                 resumeToken == null
                         ? Checkpoint.createInitial(FileKey.generate(random))
                         : Checkpoint.parseToken(resumeToken));
         if (uploadId != null && uploads.putIfAbsent(uploadId, upload) != null) {
             throw new IllegalArgumentException("a running upload already has this uploadId");
         }
-        try (ChunkNetwork.Session session = network.openSession();
-                InsertWindow window = new InsertWindow(session, budget)) {
+        try {
             boolean isDirectory = metadata.kind() == ContentKind.DIRECTORY;
-            return upload.publish(
-                    metadata, isDirectory ? ValidatedDirectoryStream.wrapContent(content) : content, window);
+            return runUpload(upload, metadata, isDirectory ? ValidatedDirectoryStream.wrapContent(content) : content);
         } finally {
             if (uploadId != null) {
                 uploads.remove(uploadId);
@@ -103,10 +108,38 @@ public final class FileService {
         }
     }
 
+    /**
+     * Starts to fetch a range of a link with a {@link FileLink#summary}, which a {@link Publication#openRange} of the same
+     * range then continues. That saves the round trip of {@link #open}. Close the result after that publication.
+     */
+    public Closeable prefetchRange(FileLink link, long offset, long length) {
+        FileLayout layout =
+                Objects.requireNonNull(link.summary(), "link has no summary").getLayout();
+        Objects.checkFromIndexSize(offset, length, layout.sizeBytes());
+        Cancellable prefetch = retainContent(link).prefetchRange(layout, offset, length);
+        return () -> {
+            prefetch.cancel();
+            releaseContent(link);
+        };
+    }
+
+    private FileLink runUpload(Upload upload, Metadata metadata, InputStream content) throws IOException {
+        Blocking.await(() -> {
+            uploadPermits.acquire();
+            return uploadPermits;
+        });
+        try {
+            return upload.publish(metadata, content);
+        } finally {
+            uploadPermits.release();
+        }
+    }
+
     private synchronized SharedContent retainContent(FileLink link) {
         Reference reference = openLinks.get(link);
-        SharedContent content =
-                reference == null ? new SharedContent(network.openSession(), link, budget) : reference.content();
+        SharedContent content = reference == null
+                ? new SharedContent(new ChunkTree(network, network.openSession(), link, budget))
+                : reference.content();
         openLinks.put(link, new Reference(content, reference == null ? 1 : reference.count() + 1));
         return content;
     }

@@ -1,7 +1,6 @@
 package org.zinder.zircon.node.transfer;
 
 import static org.zinder.zircon.core.file.ChunkCipher.BLOCK_BYTES;
-import static org.zinder.zircon.core.file.Stripe.MAX_DATA_COUNT;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,28 +15,28 @@ import org.zinder.zircon.core.file.Stripe;
 /** Counts the replicas of a link's chunks, once each and in constant memory. Ranges must be checked in order. */
 final class HealthCheck implements AutoCloseable {
     /** Counts carry no chunk, so many can be in flight. */
-    private static final int READ_AHEAD_STRIPE_COUNT = 16;
+    private static final int READ_AHEAD_STRIPE_COUNT = 6;
 
     private final ChunkTree tree;
     private final FileLayout layout;
-    private final CallerThreadSession requests;
-    private final long endStripeIndex;
+    private final long endBlockIndex;
     private final ReplicaCensus rootCensus;
     private final List<ReplicaCensus> manifestCensuses = new ArrayList<>();
+    /** By the first block index of the stripe. */
     private final NavigableMap<Long, ReplicaCensus> contentCensuses = new TreeMap<>();
+
     private final SortedMap<Integer, Long> histogram = new TreeMap<>();
     private HealthState state = HealthState.INTACT;
-    private long lastTalliedStripeIndex = -1;
+    private long talliedEndBlockIndex;
+    private long requestedEndBlockIndex;
     private long fileCount;
 
     /** No content beyond {@code endOffset} is counted. */
-    HealthCheck(ChunkTree tree, long endOffset) {
+    HealthCheck(ChunkTree tree, long endOffset) throws IOException {
         this.tree = tree;
         layout = tree.getManifest().getLayout();
-        requests = new CallerThreadSession(tree.getSession());
-        endStripeIndex = Math.ceilDiv(endOffset, (long) BLOCK_BYTES * MAX_DATA_COUNT);
-        rootCensus =
-                new ReplicaCensus(requests, new Stripe(List.of(tree.getLink().rootKey()), 1));
+        endBlockIndex = Math.ceilDiv(endOffset, BLOCK_BYTES);
+        rootCensus = new ReplicaCensus(tree.getSession(), tree.getDecoder().listRootKeys(), 1);
         manifestCensuses.add(rootCensus);
     }
 
@@ -52,7 +51,8 @@ final class HealthCheck implements AutoCloseable {
             tally.addChunk(rootCensus, 0);
         } else {
             for (long block = range.offset() / BLOCK_BYTES; block * BLOCK_BYTES < range.getEndOffset(); block++) {
-                tally.addChunk(getContentCensus(block / MAX_DATA_COUNT), (int) (block % MAX_DATA_COUNT));
+                Stripe stripe = layout.getStripe(0, block);
+                tally.addChunk(getContentCensus(stripe), (int) (block - stripe.firstBlockIndex()));
             }
         }
         return tally.toHealth(range);
@@ -61,8 +61,10 @@ final class HealthCheck implements AutoCloseable {
     /** Counts the index chunks, and sums up. */
     HealthSummary finish() throws IOException {
         for (int level = 1; level <= layout.getTopLevel(); level++) {
-            for (long stripeIndex = 0; stripeIndex < layout.getStripeCount(level); stripeIndex++) {
-                manifestCensuses.add(new ReplicaCensus(requests, tree.getStripe(level, stripeIndex)));
+            for (long block = 0; block < layout.getBlockCount(level); ) {
+                Stripe stripe = layout.getStripe(level, block);
+                block = stripe.getEndBlockIndex();
+                manifestCensuses.add(startCensus(level, stripe));
                 if (manifestCensuses.size() > READ_AHEAD_STRIPE_COUNT) {
                     tallyStripe(manifestCensuses.removeFirst());
                 }
@@ -78,21 +80,27 @@ final class HealthCheck implements AutoCloseable {
 
     @Override
     public void close() {
-        requests.close();
+        manifestCensuses.forEach(ReplicaCensus::cancel);
+        contentCensuses.values().forEach(ReplicaCensus::cancel);
     }
 
-    private ReplicaCensus getContentCensus(long stripeIndex) throws IOException {
-        if (stripeIndex > lastTalliedStripeIndex) {
-            contentCensuses.headMap(stripeIndex).clear();
-            long nextIndex = contentCensuses.isEmpty() ? stripeIndex : contentCensuses.lastKey() + 1;
-            for (; nextIndex < Math.min(endStripeIndex, stripeIndex + READ_AHEAD_STRIPE_COUNT); nextIndex++) {
-                tree.prefetchStripe(Math.min(nextIndex + FileLayout.STRIPES_PER_INDEX_BLOCK, endStripeIndex - 1));
-                contentCensuses.put(nextIndex, new ReplicaCensus(requests, tree.getStripe(0, nextIndex)));
+    private ReplicaCensus getContentCensus(Stripe stripe) throws IOException {
+        if (stripe.firstBlockIndex() >= talliedEndBlockIndex) {
+            contentCensuses.headMap(stripe.firstBlockIndex()).clear();
+            requestedEndBlockIndex = Math.max(requestedEndBlockIndex, stripe.firstBlockIndex());
+            while (requestedEndBlockIndex < endBlockIndex && contentCensuses.size() < READ_AHEAD_STRIPE_COUNT) {
+                Stripe next = layout.getStripe(0, requestedEndBlockIndex);
+                contentCensuses.put(next.firstBlockIndex(), startCensus(0, next));
+                requestedEndBlockIndex = next.getEndBlockIndex();
             }
             tallyStripe(contentCensuses.firstEntry().getValue());
-            lastTalliedStripeIndex = stripeIndex;
+            talliedEndBlockIndex = stripe.getEndBlockIndex();
         }
         return contentCensuses.firstEntry().getValue();
+    }
+
+    private ReplicaCensus startCensus(int level, Stripe stripe) throws IOException {
+        return new ReplicaCensus(tree.getSession(), tree.readStripeKeys(level, stripe), stripe.dataCount());
     }
 
     private void tallyStripe(ReplicaCensus census) throws IOException {

@@ -3,8 +3,7 @@ package org.zinder.zircon.node.transfer;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.client.ChunkSession;
@@ -69,17 +68,11 @@ public final class NameService {
 
     /** A session of its own would retire its tunnels, just before the edition's content needs them. */
     private NameResult runInSession(BiConsumer<ChunkSession, Consumer<NameResult>> operation) throws IOException {
-        List<NameResult> results = new ArrayList<>(1);
-        CallerThreadSession session = new CallerThreadSession(network.getSharedSession());
-        try {
-            operation.accept(session, results::add);
-            while (results.isEmpty()) {
-                session.awaitCallbacks();
-            }
-        } finally {
-            session.close();
-        }
-        return results.getFirst();
+        Future<NameResult> result = network.getSharedSession().submit(Failure.RETRY_LATER, (session, callback) -> {
+            operation.accept(session, callback);
+            return () -> {};
+        });
+        return Blocking.await(result::get);
     }
 
     private Edition requireEdition(FileLink name, NameResult result, String retryMessage) throws TransferException {

@@ -3,52 +3,44 @@ package org.zinder.zircon.node.transfer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.CollectionRoot;
 import org.zinder.zircon.core.collection.DirectoryReader;
 import org.zinder.zircon.core.file.ChunkCipher;
+import org.zinder.zircon.core.file.FileLayout;
 import org.zinder.zircon.core.file.FileLink;
-import org.zinder.zircon.core.file.Manifest;
+import org.zinder.zircon.core.host.Cancellable;
 
 /** What the concurrent requests for one link share: tunnels, the hash tree and a directory's pages. */
 final class SharedContent {
-    private final ChunkNetwork.Session session;
-    private final FileLink link;
-    private final MemoryBudget budget;
-    private final Lock treeLock = new ReentrantLock();
+    private final ChunkTree tree;
+    private final Queue<RangeStream> prefetchedStreams = new ConcurrentLinkedQueue<>();
     private final Lock directoryLock = new ReentrantLock();
-    private @Nullable ChunkTree tree;
+
     private byte @Nullable [] firstBlock;
     private @Nullable DirectoryReader directory;
     private volatile @Nullable OpenCollection collection;
 
-    SharedContent(ChunkNetwork.Session session, FileLink link, MemoryBudget budget) {
-        this.session = session;
-        this.link = link;
-        this.budget = budget;
+    SharedContent(ChunkTree tree) {
+        this.tree = tree;
     }
 
     FileLink getLink() {
-        return link;
+        return tree.getLink();
     }
 
-    ChunkTree getTree() throws IOException {
-        Blocking.acquireLock(treeLock);
-        try {
-            if (tree == null) {
-                tree = new ChunkTree(session, link);
-            }
-            return tree;
-        } finally {
-            treeLock.unlock();
-        }
+    ChunkTree getTree() {
+        return tree;
     }
 
     long getSizeBytes() throws IOException {
-        return getTree().getManifest().getLayout().sizeBytes();
+        return tree.getLayout().sizeBytes();
     }
 
     /** Empty for a packed directory. The content must be a directory. */
@@ -61,7 +53,8 @@ final class SharedContent {
         try {
             if (collection == null && getSizeBytes() > 0 && getFirstBlock()[0] == CollectionRoot.VERSION) {
                 CollectionRoot root = CollectionRoot.decode(readRange(0, getSizeBytes()));
-                collection = new OpenCollection(root, session, source -> new SharedContent(session, source, budget));
+                collection = new OpenCollection(
+                        root, tree.getSession(), source -> new SharedContent(tree.openInSameSession(source)));
             }
             return Optional.ofNullable(collection);
         } finally {
@@ -85,20 +78,39 @@ final class SharedContent {
 
     /** The caller has checked that the range lies inside the content. */
     InputStream openRange(long offset, long length) throws IOException {
-        Manifest manifest = getTree().getManifest();
         if (length == 0) {
             return InputStream.nullInputStream();
         }
-        return manifest.getLayout().isInline()
-                ? new ByteArrayInputStream(manifest.copyInlineContent((int) offset, (int) length))
-                : new RangeStream(getTree(), budget, offset, length);
+        for (RangeStream stream : List.copyOf(prefetchedStreams)) {
+            if (stream.hasRange(offset, length) && prefetchedStreams.remove(stream)) {
+                return stream;
+            }
+        }
+        FileLayout layout = tree.getLayout();
+        return layout.isInline()
+                ? new ByteArrayInputStream(tree.getManifest().copyInlineContent((int) offset, (int) length))
+                : new RangeStream(tree, layout, offset, length);
+    }
+
+    /** Starts a stream for {@link #openRange} to take. Cancelling closes it unless it was taken. */
+    Cancellable prefetchRange(FileLayout layout, long offset, long length) {
+        if (layout.isInline() || length == 0) {
+            return () -> {};
+        }
+        RangeStream stream = new RangeStream(tree, layout, offset, length);
+        prefetchedStreams.add(stream);
+        return () -> {
+            if (prefetchedStreams.remove(stream)) {
+                stream.close();
+            }
+        };
     }
 
     void close() {
         if (collection instanceof OpenCollection openCollection) {
             openCollection.close();
         }
-        session.close();
+        tree.close();
     }
 
     private byte[] getFirstBlock() throws IOException {

@@ -2,24 +2,44 @@ package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.FileEncoder;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.transfer.FileWriter;
+import org.zinder.zircon.core.transfer.ReadAheadBudget;
 
-/** Encrypts a stream and inserts its chunks. The root is last, so a link that resolves names complete content. */
+/** Encrypts a stream on the caller's thread, and hands its chunks to a {@link FileWriter} on the node's. */
 final class Upload {
     private record SavedPrefix(long sizeBytes, Checkpoint checkpoint) {}
 
+    private final ChunkNetwork network;
+    private final ReadAheadBudget budget;
     private final Checkpoint resumeCheckpoint;
+    /** One element for each chunk past the saved prefix. */
+    private final Queue<SavedPrefix> pendingPrefixes = new ConcurrentLinkedQueue<>();
+
     private Checkpoint encodedCheckpoint;
     private long encodedBytes;
     private volatile SavedPrefix savedPrefix;
 
+    /** Belongs to the node's thread. */
+    private @Nullable FileWriter writer;
+
     /** The chunks that {@code resumeCheckpoint} covers are encoded again for their keys, but not inserted. */
-    Upload(Checkpoint resumeCheckpoint) {
+    Upload(ChunkNetwork network, ReadAheadBudget budget, Checkpoint resumeCheckpoint) {
+        this.network = network;
+        this.budget = budget;
         this.resumeCheckpoint = resumeCheckpoint;
         encodedCheckpoint = Checkpoint.createInitial(resumeCheckpoint.fileKey());
         savedPrefix = new SavedPrefix(0, resumeCheckpoint);
@@ -31,36 +51,58 @@ final class Upload {
         return new UploadProgress(prefix.sizeBytes(), prefix.checkpoint().toToken());
     }
 
-    FileLink publish(Metadata metadata, InputStream content, InsertWindow window) throws IOException {
-        FileEncoder encoder = new FileEncoder(resumeCheckpoint.fileKey());
-        byte[] block = content.readNBytes(ChunkCipher.BLOCK_BYTES);
-        while (block.length == ChunkCipher.BLOCK_BYTES) {
+    /** Returns the link once all chunks are saved. */
+    FileLink publish(Metadata metadata, InputStream content) throws IOException {
+        try (ChunkNetwork.Session session = network.openSession()) {
+            FileEncoder encoder = new FileEncoder(resumeCheckpoint.fileKey());
+            byte[] block = content.readNBytes(ChunkCipher.BLOCK_BYTES);
+            while (block.length == ChunkCipher.BLOCK_BYTES) {
+                encodedBytes += block.length;
+                List<Chunk> chunks = selectUnsaved(encoder.append(block));
+                awaitWriter(session, (file, callback) -> file.write(chunks, callback));
+                block = content.readNBytes(ChunkCipher.BLOCK_BYTES);
+            }
             encodedBytes += block.length;
-            insertChunks(encoder.append(block), window);
-            block = content.readNBytes(ChunkCipher.BLOCK_BYTES);
+            FileEncoder.Ending ending = encoder.finish(block, metadata);
+            List<Chunk> chunks = selectUnsaved(ending.chunks());
+            requireUnchanged(encodedCheckpoint.chunkCount() >= resumeCheckpoint.chunkCount());
+            awaitWriter(session, (file, callback) -> file.finish(chunks, callback));
+            return ending.link();
+        } finally {
+            network.execute(() -> {
+                if (writer != null) {
+                    writer.close();
+                }
+            });
         }
-        encodedBytes += block.length;
-        FileEncoder.Ending ending = encoder.finish(block, metadata);
-        insertChunks(ending.chunks(), window);
-        requireUnchanged(encodedCheckpoint.chunkCount() >= resumeCheckpoint.chunkCount());
-        window.awaitAllSaved();
-        window.insertChunk(ending.root(), () -> {});
-        window.awaitAllSaved();
-        return new FileLink(ending.root().getKey(), resumeCheckpoint.fileKey());
     }
 
-    private void insertChunks(List<Chunk> chunks, InsertWindow window) throws IOException {
+    private void awaitWriter(ChunkNetwork.Session session, BiConsumer<FileWriter, Consumer<InsertResult>> call)
+            throws IOException {
+        Future<InsertResult> result = session.submit(InsertResult.RETRY_LATER, (coreSession, callback) -> {
+            if (writer == null) {
+                writer = new FileWriter(coreSession, budget, () -> savedPrefix = pendingPrefixes.remove());
+            }
+            call.accept(writer, callback);
+            return () -> {};
+        });
+        TransferException.requireSaved(Blocking.await(result::get));
+    }
+
+    private List<Chunk> selectUnsaved(List<Chunk> chunks) throws TransferException {
+        List<Chunk> unsaved = new ArrayList<>();
         for (Chunk chunk : chunks) {
             encodedCheckpoint = encodedCheckpoint.appendKey(chunk.getKey());
             if (encodedCheckpoint.chunkCount() > resumeCheckpoint.chunkCount()) {
-                SavedPrefix prefix = new SavedPrefix(encodedBytes, encodedCheckpoint);
-                window.insertChunk(chunk, () -> savedPrefix = prefix);
+                pendingPrefixes.add(new SavedPrefix(encodedBytes, encodedCheckpoint));
+                unsaved.add(chunk);
             } else {
                 requireUnchanged(encodedCheckpoint.chunkCount() < resumeCheckpoint.chunkCount()
                         || encodedCheckpoint.equals(resumeCheckpoint));
                 savedPrefix = new SavedPrefix(encodedBytes, resumeCheckpoint);
             }
         }
+        return unsaved;
     }
 
     private static void requireUnchanged(boolean condition) throws TransferException {

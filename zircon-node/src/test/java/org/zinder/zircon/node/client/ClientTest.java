@@ -33,6 +33,7 @@ import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.FileEncoder;
 import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLayout;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.file.MalformedContentException;
@@ -100,7 +101,7 @@ class ClientTest extends ClientFixture {
         Files.write(input.resolve("b.txt"), createContent(20 * BLOCK_BYTES));
         Files.writeString(Files.createDirectory(input.resolve("c")).resolve("d.txt"), "text");
         FileLink link = uploadPath(input).link();
-        network.getInsertedKeys().subList(10, 15).forEach(network::removeChunk);
+        network.getInsertedKeys().subList(10, 17).forEach(network::removeChunk);
 
         assertThatThrownBy(() -> downloader.download(new LinkTarget(link, ""), output.resolve("all")))
                 .hasMessageStartingWith("b.txt: ");
@@ -115,8 +116,8 @@ class ClientTest extends ClientFixture {
         Files.writeString(Files.createDirectory(input.resolve("b")).resolve("c.txt"), "text");
         FileLink link = uploadPath(input).link();
         List<ChunkKey> keys = network.getInsertedKeys();
-        // A request fetches the chunk of c.txt at most twice, so the request after the skip is refused.
-        AtomicInteger remainingFailures = new AtomicInteger(4);
+        // A request fetches the chunk of c.txt at most once, so the request after the skip is refused.
+        AtomicInteger remainingFailures = new AtomicInteger(2);
         network.setFetchHandler(key -> keys.subList(5, 20).contains(key)
                         || (key.equals(keys.get(20)) && remainingFailures.getAndDecrement() > 0)
                 ? CompletableFuture.completedFuture(FetchResult.RETRY_LATER)
@@ -132,12 +133,10 @@ class ClientTest extends ClientFixture {
         byte[] content =
                 ByteBuffer.allocate(sizeBytes).put((byte) 1).putInt(1000).array();
         FileKey fileKey = FileKey.generate(new SecureRandom());
-        Chunk root = new FileEncoder(fileKey)
-                .finish(content, Metadata.ofDirectory("books"))
-                .root();
-        network.addChunk(root);
+        FileEncoder.Ending ending = new FileEncoder(fileKey).finish(content, Metadata.ofDirectory("books"));
+        ending.chunks().forEach(network::addChunk);
 
-        assertThatThrownBy(() -> downloader.download(new LinkTarget(new FileLink(root.getKey(), fileKey), ""), output))
+        assertThatThrownBy(() -> downloader.download(new LinkTarget(ending.link(), ""), output))
                 .isInstanceOf(MalformedContentException.class);
         assertThat(output).isEmptyDirectory();
     }
@@ -166,7 +165,7 @@ class ClientTest extends ClientFixture {
         assertThatThrownBy(() -> interrupted.download(target, path)).hasMessage("interrupted");
         assertThat(path).doesNotExist();
         // The resumed download cannot succeed if it needs anything that it already has.
-        network.getInsertedKeys().subList(1, 11 * Stripe.MAX_CHUNK_COUNT).forEach(network::removeChunk);
+        network.getInsertedKeys().subList(1, 3 * Stripe.MAX_CHUNK_COUNT + 56).forEach(network::removeChunk);
         assertThat(downloader.download(target, path).resumedBytes()).isGreaterThanOrEqualTo(25_000_000);
         assertThat(Files.mismatch(isDirectory ? path.resolve("b.mp4") : path, file))
                 .isEqualTo(-1);
@@ -176,8 +175,8 @@ class ClientTest extends ClientFixture {
     @Test
     void downloadContinuesAfterTheNodeAbortsTheResponse() throws IOException {
         LinkTarget target = uploadPath(Files.write(input.resolve("a.mp4"), video));
-        Set<ChunkKey> failingKeys = Set.copyOf(network.getInsertedKeys().subList(700, 705));
-        AtomicInteger remainingFailures = new AtomicInteger(2 * failingKeys.size());
+        Set<ChunkKey> failingKeys = Set.copyOf(network.getInsertedKeys().subList(600, 641));
+        AtomicInteger remainingFailures = new AtomicInteger(failingKeys.size());
         network.setFetchHandler(key -> failingKeys.contains(key) && remainingFailures.getAndDecrement() > 0
                 ? CompletableFuture.completedFuture(FetchResult.RETRY_LATER)
                 : network.answerFetch(key));
@@ -195,7 +194,7 @@ class ClientTest extends ClientFixture {
         network.stallInsertsAfter(500, outage);
         AtomicInteger stalledPollCount = new AtomicInteger();
         Uploader interrupted = new Uploader(client, state, (savedBytes, _) -> {
-            if (savedBytes >= 470L * BLOCK_BYTES && stalledPollCount.incrementAndGet() > 1) {
+            if (savedBytes >= 432L * BLOCK_BYTES && stalledPollCount.incrementAndGet() > 1) {
                 outage.complete(InsertResult.RETRY_LATER);
             }
         });
@@ -207,7 +206,8 @@ class ClientTest extends ClientFixture {
         }
         assertThat(Files.mismatch(downloader.download(uploadPath(file), output).path(), file))
                 .isEqualTo(-1);
-        int chunkCount = 1 + (int) Stripe.getChunkCount(Math.ceilDiv(video.length, BLOCK_BYTES));
+        int chunkCount = 2
+                + (int) (new FileLayout(video.length).getChunkCount(0) + new FileLayout(video.length).getChunkCount(1));
         assertThat(network.getInsertedKeys().size())
                 .isBetween(chunkCount + (isChanged ? 500 : 0), chunkCount + (isChanged ? 500 : 2));
         assertThat(state).isEmptyDirectory();

@@ -240,7 +240,7 @@ class CollectionTest extends ClientFixture {
     void unreachablePagesGiveRetryLaterAndNoEmptyResult() throws IOException {
         createFiles("a.txt");
         FileLink link = publishInput(null).link();
-        network.setFetchHandler(key -> key.equals(link.rootKey())
+        network.setFetchHandler(key -> link.listRootKeys().contains(key)
                 ? network.answerFetch(key)
                 : CompletableFuture.completedFuture(FetchResult.RETRY_LATER));
         assertFailure(Reason.RETRY_LATER, () -> listItems(link, ""));

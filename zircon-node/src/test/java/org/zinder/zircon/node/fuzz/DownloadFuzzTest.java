@@ -68,8 +68,8 @@ class DownloadFuzzTest implements FuzzTarget {
     public boolean checkInput(byte[] input) throws IOException {
         byte[] content = Arrays.copyOf(input, Math.min(input.length, MAX_INPUT_BYTES));
         FileEncoder.Ending ending = new FileEncoder(fileKey).finish(content, Metadata.ofDirectory("d"));
-        FileLink link = new FileLink(ending.root().getKey(), fileKey);
-        network.addChunk(ending.root());
+        FileLink link = ending.link();
+        ending.chunks().forEach(network::addChunk);
         Path parent = Files.createTempDirectory("zircon-fuzz-");
         try {
             boolean listable = isListable(link);
@@ -92,7 +92,7 @@ class DownloadFuzzTest implements FuzzTarget {
                 return listable;
             }
         } finally {
-            network.removeChunk(link.rootKey());
+            link.listRootKeys().forEach(network::removeChunk);
             LocalFiles.deleteRecursively(parent);
         }
     }

@@ -7,18 +7,23 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.zinder.zircon.core.file.BlockPosition;
 import org.zinder.zircon.core.file.ChunkCipher;
+import org.zinder.zircon.core.file.FileDecoder;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLayout;
+import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.MalformedContentException;
 import org.zinder.zircon.core.file.Manifest;
 import org.zinder.zircon.core.file.Stripe;
+import org.zinder.zircon.core.model.Chunk;
 
 /** The input is the plaintext of a root, from which the first and the last byte of the content are located. */
 class ManifestFuzzTest implements FuzzTarget {
     private static final int ROOT_LEVEL = 0xff;
+    private static final FileKey FILE_KEY = new FileKey(1, 2, 3, 4);
 
-    private final ChunkCipher cipher = new ChunkCipher(new FileKey(1, 2, 3, 4));
+    private final ChunkCipher cipher = new ChunkCipher(FILE_KEY);
 
     @Override
     public List<byte[]> createSeeds() {
@@ -38,9 +43,11 @@ class ManifestFuzzTest implements FuzzTarget {
     @Override
     public boolean checkInput(byte[] input) {
         byte[] block = Arrays.copyOf(input, ChunkCipher.BLOCK_BYTES);
+        Chunk root = cipher.encrypt(ROOT_LEVEL, 0, block);
+        FileDecoder decoder = new FileDecoder(new FileLink(root.getKey(), FILE_KEY));
         Manifest manifest;
         try {
-            manifest = Manifest.decrypt(cipher, cipher.encrypt(ROOT_LEVEL, 0, block));
+            manifest = decoder.decodeRoot(root);
         } catch (MalformedContentException refusal) {
             return false;
         }
@@ -50,20 +57,23 @@ class ManifestFuzzTest implements FuzzTarget {
         if (layout.isInline()) {
             assertThat(manifest.copyInlineContent(0, (int) layout.sizeBytes())).hasSize((int) layout.sizeBytes());
         } else {
-            for (long stripeIndex : new long[] {0, layout.getStripeCount(0) - 1}) {
-                assertThat(locateStripe(manifest, 0, stripeIndex, block)).isNotNull();
+            for (long blockIndex : new long[] {0, layout.getBlockCount(0) - 1}) {
+                assertThat(locateRootSlot(layout, 0, blockIndex))
+                        .isBetween(
+                                0, decoder.decodeKeys(BlockPosition.ROOT, root).size() - 1);
             }
         }
         return true;
     }
 
-    /** Descends from the root, with {@code indexBlock} as the content of every index block. */
-    private static Stripe locateStripe(Manifest manifest, int level, long stripeIndex, byte[] indexBlock) {
-        return manifest.findStripe(level, stripeIndex).orElseGet(() -> {
-            long blockIndex = stripeIndex / FileLayout.STRIPES_PER_INDEX_BLOCK;
-            locateStripe(manifest, level + 1, blockIndex / Stripe.MAX_DATA_COUNT, indexBlock);
-            return manifest.decodeIndexBlock(level + 1, blockIndex, indexBlock)
-                    .get((int) (stripeIndex % FileLayout.STRIPES_PER_INDEX_BLOCK));
-        });
+    /** The slot of the root from which the path to a block starts. */
+    private static int locateRootSlot(FileLayout layout, int level, long blockIndex) {
+        Stripe stripe = layout.getStripe(level, blockIndex);
+        FileLayout.KeyPosition position =
+                layout.locateKey(level, stripe.firstChunkIndex() + blockIndex - stripe.firstBlockIndex());
+        return position.parent().equals(BlockPosition.ROOT)
+                ? position.slotIndex()
+                : locateRootSlot(
+                        layout, position.parent().level(), position.parent().index());
     }
 }

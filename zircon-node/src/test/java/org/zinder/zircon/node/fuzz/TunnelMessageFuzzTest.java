@@ -11,7 +11,10 @@ import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.KeyPath;
+import org.zinder.zircon.core.model.KeySlot;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.core.wire.TunnelMessageCodec;
 
@@ -22,6 +25,11 @@ class TunnelMessageFuzzTest implements FuzzTarget {
                         new TunnelMessage.Probe(1),
                         new TunnelMessage.Submit(2, new Operation.Fetch(KEY), ColorSet.ALL),
                         new TunnelMessage.Submit(3, new Operation.Insert(STAMPED), ColorSet.ALL),
+                        new TunnelMessage.FetchBatch(
+                                9,
+                                List.of(KeyPath.of(new ChunkKey(1, 2, 3, 4))
+                                        .append(new KeySlot(5, new ChunkKey(6, 7, 8, 9)))),
+                                ColorSet.ALL),
                         new TunnelMessage.Result(4, new Answer.ReplicaCount(List.of(4, 3, 3, 2))),
                         new TunnelMessage.Result(5, new FetchResult.Found(STAMPED.chunk())))
                 .map(TunnelMessageCodec::encode)

@@ -86,8 +86,8 @@ class FileEndpointsTest {
         var head = server.send("HEAD", path, NO_BODY);
         assertThat(getHeader(head, "content-length")).isEqualTo("1000000");
         assertThat(server.network.getFetchCount())
-                .as("HEAD fetches only the root")
-                .isOne();
+                .as("HEAD fetches only the mirrors of the root")
+                .isEqualTo(2);
         String tag = getHeader(head, "etag");
         String otherTag = getHeader(server.get(publishContent()), "etag");
         assertThat(server.get(path, "If-None-Match", tag).statusCode()).isEqualTo(304);
@@ -145,8 +145,8 @@ class FileEndpointsTest {
     @Test
     void failureBeforeTheFirstByteGetsRetryLater() throws Exception {
         String id = server.publishFile("a", content);
-        ChunkKey rootKey = FileLink.parse(id).rootKey();
-        server.network.setFetchHandler(key -> key.equals(rootKey)
+        List<ChunkKey> rootKeys = FileLink.parse(id).listRootKeys();
+        server.network.setFetchHandler(key -> rootKeys.contains(key)
                 ? server.network.answerFetch(key)
                 : CompletableFuture.completedFuture(FetchResult.RETRY_LATER));
         assertProblem(server.get("/v1/files/" + id), 503);
@@ -199,7 +199,7 @@ class FileEndpointsTest {
         List<Socket> sockets = new ArrayList<>();
         for (String id : ids.subList(1, ids.size())) {
             sockets.add(server.startRawRequest("GET /v1/files/" + id));
-            assertThat(fetches.take()).isNotDone();
+            assertThat(List.of(fetches.take(), fetches.take())).noneMatch(CompletableFuture::isDone);
         }
         assertProblem(server.get("/v1/files/" + ids.getFirst()), 503);
         assertThat(server.get("/v1/status").statusCode()).isEqualTo(200);

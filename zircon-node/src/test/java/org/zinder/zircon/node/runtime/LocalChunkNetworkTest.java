@@ -14,6 +14,8 @@ import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.request.PendingKey;
+import org.zinder.zircon.core.request.RequestGroup;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
 
 class LocalChunkNetworkTest {
@@ -73,6 +75,11 @@ class LocalChunkNetworkTest {
         public Cancellable fetch(ChunkKey key, Urgency urgency, Consumer<FetchResult> callback) {
             callbacks.add(callback);
             return () -> cancelledCount++;
+        }
+
+        @Override
+        public Cancellable fetch(PendingKey key, RequestGroup group, Consumer<FetchResult> callback) {
+            throw new AssertionError("unexpected fetch of a file");
         }
 
         @Override

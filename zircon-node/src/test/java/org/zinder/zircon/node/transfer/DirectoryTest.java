@@ -62,7 +62,7 @@ class DirectoryTest {
     @Test
     void checkNamesTheFileThatIsLost() throws IOException {
         FileLink link = publishDirectory(packDirectory(List.of("a", "b", "c"), 3_000_000));
-        network.getInsertedKeys().subList(110, 115).forEach(network::removeChunk);
+        network.getInsertedKeys().subList(110, 151).forEach(network::removeChunk);
         List<FileHealth> files = new ArrayList<>();
         try (Publication publication = service.open(link)) {
             assertThat(publication.check("", files::add).chunkCount())
@@ -71,7 +71,7 @@ class DirectoryTest {
         assertThat(files)
                 .extracting(FileHealth::state)
                 .containsExactly(HealthState.INTACT, HealthState.LOST, HealthState.INTACT);
-        assertThat(files.get(1).missingChunkCount()).isEqualTo(5);
+        assertThat(files.get(1).missingChunkCount()).isEqualTo(41);
     }
 
     @Test

@@ -9,30 +9,36 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.model.Chunk;
 
-/** The fixture is a directory of format version 1: a link, a root, two data chunks and a parity chunk. */
+/** Each fixture is the same directory in one format version: a link, the root, two data chunks and their parity. */
 class FileFixtureTest {
-    private static final List<String> CHUNK_NAMES = List.of("data-0", "data-1", "parity-0", "root");
+    private static final Map<Integer, List<String>> CHUNK_NAMES = Map.of(
+            1,
+            List.of("data-0", "data-1", "parity-0", "root"),
+            2,
+            List.of("data-0", "data-1", "parity-0", "parity-1", "root-0", "root-1"));
 
     private final MemoryChunkNetwork network = new MemoryChunkNetwork();
     private final FileService service = new FileService(network);
 
     @ParameterizedTest
-    @ValueSource(strings = {"data-0", "data-1", "parity-0"})
-    void fixtureOpensWithoutAnyOneChunkOfItsStripe(String lostName) throws IOException {
-        for (String name : CHUNK_NAMES) {
-            if (!name.equals(lostName)) {
-                network.addChunk(Chunk.of(readFixture(name + ".chunk")));
+    @CsvSource({"1, data-0", "1, data-1", "1, parity-0", "2, data-0 data-1 root-0", "2, data-1 parity-0 root-1"})
+    void fixtureOpensWithoutItsRedundantChunks(int version, String lostNames) throws IOException {
+        for (String name : CHUNK_NAMES.get(version)) {
+            if (!lostNames.contains(name)) {
+                network.addChunk(Chunk.of(readFixture(version, name + ".chunk")));
             }
         }
-        try (Publication publication = service.open(FileLink.parse(new String(readFixture("link.txt"), UTF_8)))) {
+        try (Publication publication =
+                service.open(FileLink.parse(new String(readFixture(version, "link.txt"), UTF_8)))) {
             assertThat(publication.getMetadata()).isEqualTo(Metadata.ofDirectory("archive"));
             assertThat(publication.listEntries("", "", 10))
                     .extracting(FileEntry::path)
@@ -46,18 +52,19 @@ class FileFixtureTest {
 
     @Test
     void encoderReproducesTheFixture() throws IOException {
-        for (String name : CHUNK_NAMES) {
-            network.addChunk(Chunk.of(readFixture(name + ".chunk")));
+        for (String name : CHUNK_NAMES.get(2)) {
+            network.addChunk(Chunk.of(readFixture(2, name + ".chunk")));
         }
-        FileLink link = FileLink.parse(new String(readFixture("link.txt"), UTF_8));
+        FileLink link = FileLink.parse(new String(readFixture(2, "link.txt"), UTF_8));
         InputStream content = new ByteArrayInputStream(readContent(service, link));
         String token = Checkpoint.createInitial(link.fileKey()).toToken();
         assertThat(service.publish(Metadata.ofDirectory("archive"), content, null, token))
                 .isEqualTo(link);
     }
 
-    private static byte[] readFixture(String name) throws IOException {
-        try (InputStream stream = FileFixtureTest.class.getResourceAsStream("/fixtures/file-v1/" + name)) {
+    private static byte[] readFixture(int version, String name) throws IOException {
+        try (InputStream stream =
+                FileFixtureTest.class.getResourceAsStream("/fixtures/file-v" + version + "/" + name)) {
             return stream.readAllBytes();
         }
     }

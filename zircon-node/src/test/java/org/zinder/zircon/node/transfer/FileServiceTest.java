@@ -9,6 +9,7 @@ import static org.zinder.zircon.node.transfer.Transfers.publishContent;
 import static org.zinder.zircon.node.transfer.Transfers.readContent;
 import static org.zinder.zircon.node.transfer.Transfers.readRange;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.MalformedContentException;
-import org.zinder.zircon.core.file.Stripe;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
 
@@ -50,18 +51,19 @@ class FileServiceTest {
                 31_745,
                 BLOCK_BYTES,
                 BLOCK_BYTES + 1,
-                64 * BLOCK_BYTES,
-                64 * BLOCK_BYTES + 1,
-                933 * BLOCK_BYTES,
-                933 * BLOCK_BYTES + 1,
-                960 * BLOCK_BYTES,
-                960 * BLOCK_BYTES + 1
+                216 * BLOCK_BYTES,
+                216 * BLOCK_BYTES + 1,
+                860 * BLOCK_BYTES,
+                860 * BLOCK_BYTES + 1,
+                864 * BLOCK_BYTES,
+                864 * BLOCK_BYTES + 1,
+                1792 * BLOCK_BYTES
             })
     void contentRoundTripsAtEveryBoundaryOfTheLayout(int sizeBytes) throws IOException {
         byte[] content = createContent(sizeBytes);
         FileLink link = publishContent(service, content);
         assertThat(Arrays.mismatch(readContent(service, link), content)).isEqualTo(-1);
-        assertThat(network.getInsertedKeys()).endsWith(link.rootKey());
+        assertThat(network.getInsertedKeys()).containsAll(link.listRootKeys());
         assertThat(Set.copyOf(network.getInsertedKeys())).hasSameSizeAs(network.getInsertedKeys());
     }
 
@@ -71,7 +73,7 @@ class FileServiceTest {
         FileLink link = publishContent(service, content);
         try (Publication publication = service.open(link)) {
             readRange(publication, publication.getContent(), 50_000_000, 1);
-            assertThat(network.getFetchCount()).isEqualTo(3);
+            assertThat(network.getFetchCount()).isEqualTo(2 + 1 + 1);
             Random random = new Random(1);
             for (int count = 0; count < 30; count++) {
                 int offset = random.nextInt(content.length);
@@ -88,8 +90,8 @@ class FileServiceTest {
         byte[] content = createContent(DOCUMENT_BYTES);
         FileLink link = publishContent(service, content);
         List<ChunkKey> keys = network.getInsertedKeys();
-        Set<ChunkKey> stalledKeys =
-                Set.of(keys.get(0), keys.get(1), keys.get(2), keys.get(63), keys.get(70), keys.get(210));
+        Set<ChunkKey> stalledKeys = Set.copyOf(keys.subList(0, 40));
+        List<ChunkKey> rootKeys = link.listRootKeys();
         CompletableFuture<Void> allRequested = new CompletableFuture<>();
         network.setFetchHandler(key -> {
             if (network.getFetchCount() == keys.size()) {
@@ -99,21 +101,22 @@ class FileServiceTest {
                 return new CompletableFuture<>();
             }
             // No chunk but the root is answered until all have been requested.
-            return key.equals(link.rootKey())
+            return rootKeys.contains(key)
                     ? network.answerFetch(key)
                     : allRequested.thenCompose(_ -> network.answerFetch(key));
         });
         assertThat(readContent(service, link)).isEqualTo(content);
-        assertThat(network.getFetchCount()).isEqualTo(1 + 214 + 14);
+        assertThat(network.getFetchCount()).isEqualTo(2 + 214 + 40);
     }
 
     @Test
-    void parityReplacesLostDataAndIndexChunks() throws IOException {
+    void redundancyReplacesLostDataIndexAndRootChunks() throws IOException {
         byte[] content = createContent(40_000_000);
         FileLink link = publishContent(service, content);
         List<ChunkKey> keys = network.getInsertedKeys();
-        int firstIndexChunk = 15 * Stripe.MAX_CHUNK_COUNT;
-        IntStream.of(0, 1, 2, 3, 500, firstIndexChunk, 1200).forEach(index -> network.removeChunk(keys.get(index)));
+        int firstIndexChunk = 993;
+        IntStream.concat(IntStream.range(0, 40), IntStream.of(500, firstIndexChunk, 1200, keys.size() - 2))
+                .forEach(index -> network.removeChunk(keys.get(index)));
         assertThat(Arrays.mismatch(readContent(service, link), content)).isEqualTo(-1);
         try (Publication publication = service.open(link)) {
             assertThat(readRange(publication, publication.getContent(), 5, 10))
@@ -121,9 +124,9 @@ class FileServiceTest {
             HealthSummary summary = publication.check("", _ -> {});
             assertThat(summary.state()).isEqualTo(HealthState.RECOVERABLE);
             assertThat(summary.chunkCountByReplicaCount())
-                    .isEqualTo(Map.of(0, 7L, MemoryChunkNetwork.REPLICA_COUNT, keys.size() - 7L));
+                    .isEqualTo(Map.of(0, 44L, MemoryChunkNetwork.REPLICA_COUNT, keys.size() - 44L));
         }
-        network.removeChunk(keys.get(4));
+        network.removeChunk(keys.get(40));
         assertFailure(Reason.NOT_FOUND, () -> readContent(service, link));
     }
 
@@ -137,7 +140,7 @@ class FileServiceTest {
         }
         assertFailure(Reason.RETRY_LATER, () -> service.open(link));
         network.setAvailable(true);
-        network.removeChunk(link.rootKey());
+        link.listRootKeys().forEach(network::removeChunk);
         assertFailure(Reason.NOT_FOUND, () -> service.open(link));
     }
 
@@ -146,29 +149,39 @@ class FileServiceTest {
         FileLink link = publishContent(service, createContent(10));
         try (Publication _ = service.open(link)) {
             readContent(service, link);
-            assertThat(network.getFetchCount()).isOne();
+            assertThat(network.getFetchCount()).isEqualTo(2);
         }
         readContent(service, link);
-        assertThat(network.getFetchCount()).isEqualTo(2);
+        assertThat(network.getFetchCount()).isEqualTo(4);
     }
 
     @Test
-    void pausedReadersStayWithinTheBudgetAndLeaveSpaceForNewOnes() throws IOException {
+    void readersThatFillTheBudgetBlockNoOtherTransfer() throws IOException {
+        byte[] content = createContent(DOCUMENT_BYTES);
         try (Publication publication = service.open(publishContent(service, createContent(16_000_000)))) {
-            for (int round = 0; round < 2; round++) {
-                List<InputStream> streams = new ArrayList<>();
-                List<Integer> stripeCounts = new ArrayList<>();
-                while (streams.size() < 7) {
-                    int previousCount = network.getFetchCount();
-                    streams.add(publication.openRange(publication.getContent(), 0, publication.getSizeBytes()));
-                    assertThat(streams.getLast().read()).isNotNegative();
-                    stripeCounts.add(Math.round((network.getFetchCount() - previousCount) / 64f));
-                }
-                assertThat(stripeCounts).containsExactly(8, 4, 2, 1, 1, 1, 1);
-                for (InputStream stream : streams) {
-                    stream.close();
-                }
+            List<InputStream> streams = new ArrayList<>();
+            while (streams.size() < 32) {
+                streams.add(publication.openRange(publication.getContent(), 0, publication.getSizeBytes()));
+                assertThat(streams.getLast().read()).isNotNegative();
             }
+            assertThat((long) network.getFetchCount() * Chunk.SIZE_BYTES)
+                    .isLessThan((40 << 20) + 32 * 10 * Chunk.SIZE_BYTES);
+
+            assertThat(readContent(service, publishContent(service, content))).isEqualTo(content);
+            for (InputStream stream : streams) {
+                stream.close();
+            }
+        }
+    }
+
+    @Test
+    void prefetchedRangeIsFetchedOnce() throws IOException {
+        byte[] content = createContent(DOCUMENT_BYTES);
+        FileLink link = publishContent(service, content);
+        try (Closeable _ = service.prefetchRange(link, 0, content.length)) {
+            assertThat(network.getFetchCount()).isEqualTo(256);
+            assertThat(readContent(service, link)).isEqualTo(content);
+            assertThat(network.getFetchCount()).isEqualTo(256);
         }
     }
 

@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -19,7 +18,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.SignedChunk;
 
 /** A network in a map, which answers at once unless a test injects a fault. */
-public final class MemoryChunkNetwork implements ChunkNetwork {
+public final class MemoryChunkNetwork extends StandaloneChunkNetwork {
     public static final int REPLICA_COUNT = 9;
 
     private final Map<ChunkKey, Chunk> chunks = new ConcurrentHashMap<>();
@@ -113,12 +112,7 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
     @Override
     public Session openSession() {
         openSessionCount.incrementAndGet();
-        return new MemorySession(openSessionCount::decrementAndGet);
-    }
-
-    @Override
-    public Session getSharedSession() {
-        return new MemorySession(() -> {});
+        return createSession(openSessionCount::decrementAndGet);
     }
 
     @Override
@@ -126,38 +120,24 @@ public final class MemoryChunkNetwork implements ChunkNetwork {
         return publisher;
     }
 
-    private final class MemorySession implements Session {
-        private final Runnable onClose;
+    @Override
+    protected CompletableFuture<FetchResult> fetchChunk(ChunkKey key) {
+        fetchCount.incrementAndGet();
+        return fetchHandler.apply(key);
+    }
 
-        MemorySession(Runnable onClose) {
-            this.onClose = onClose;
+    @Override
+    protected CompletableFuture<InsertResult> insertChunk(Chunk chunk) {
+        boolean saved = available && remainingInsertCount.getAndDecrement() > 0;
+        if (saved) {
+            addChunk(chunk);
+            insertedKeys.add(chunk.getKey());
         }
+        return saved ? CompletableFuture.completedFuture(InsertResult.SAVED) : refusal.copy();
+    }
 
-        @Override
-        public CompletableFuture<FetchResult> fetch(ChunkKey key, ChunkSession.Urgency urgency) {
-            fetchCount.incrementAndGet();
-            return fetchHandler.apply(key);
-        }
-
-        @Override
-        public CompletableFuture<InsertResult> insert(Chunk chunk) {
-            boolean saved = available && remainingInsertCount.getAndDecrement() > 0;
-            if (saved) {
-                addChunk(chunk);
-                insertedKeys.add(chunk.getKey());
-            }
-            return saved ? CompletableFuture.completedFuture(InsertResult.SAVED) : refusal.copy();
-        }
-
-        @Override
-        public CompletableFuture<OptionalInt> countReplicas(ChunkKey key) {
-            OptionalInt count = OptionalInt.of(chunks.containsKey(key) ? REPLICA_COUNT : 0);
-            return CompletableFuture.completedFuture(available ? count : OptionalInt.empty());
-        }
-
-        @Override
-        public void close() {
-            onClose.run();
-        }
+    @Override
+    protected OptionalInt countReplicas(ChunkKey key) {
+        return available ? OptionalInt.of(chunks.containsKey(key) ? REPLICA_COUNT : 0) : OptionalInt.empty();
     }
 }

@@ -32,8 +32,7 @@ class UploadTest {
     void resumedUploadInsertsOnlyWhatWasMissing() throws IOException {
         FileLink link = resumeUpload(interruptUpload());
         assertThat(readContent(service, link)).isEqualTo(content);
-        // The interruption came before the last acknowledgement was processed.
-        assertThat(network.getInsertedKeys()).hasSize(229 + 1);
+        assertThat(network.getInsertedKeys()).hasSize(214 + 40 + 2);
     }
 
     @Test
@@ -55,7 +54,7 @@ class UploadTest {
 
     @Test
     void noLinkIsIssuedUnlessEveryChunkIsSaved() {
-        for (int savedCount : new int[] {0, 227, 228}) {
+        for (int savedCount : new int[] {0, 253, 254, 255}) {
             network.limitInserts(savedCount);
             assertFailure(Reason.RETRY_LATER, () -> publishContent(service, content));
         }

@@ -8,12 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.Query;
@@ -25,13 +23,15 @@ import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedDownload;
+import org.zinder.zircon.testbed.simulation.SimulatedFile;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /** A simulated network without churn, in which every key is saved and every initial node is tapped. */
 final class AuditNetwork implements AutoCloseable {
     /** A 7 MB file. */
-    static final int DOCUMENT_CHUNK_COUNT = 214;
+    static final int DOCUMENT_CHUNK_COUNT = SimulatedFile.DOCUMENT_CHUNK_COUNT;
 
     /** The hop limit of requests that experiments send. It is in the range of the protocol's own. */
     static final int HOP_LIMIT = 48;
@@ -140,13 +140,8 @@ final class AuditNetwork implements AutoCloseable {
 
     /** Fetches {@code keys} as one file. */
     static void startDownload(SimulatedNode reader, List<ChunkKey> keys) {
-        ChunkSession session = reader.getProtocolNode().openSession();
-        AtomicInteger pendingCount = new AtomicInteger(keys.size());
-        keys.forEach(key -> session.fetch(key, ChunkSession.Urgency.BULK, _ -> {
-            if (pendingCount.decrementAndGet() == 0) {
-                session.close();
-            }
-        }));
+        new SimulatedDownload(reader, reader.getProtocolNode().openSession(), SimulatedFile.createDocument(keys))
+                .readAll(_ -> {});
     }
 
     /** The control without tunnels and colors: the reader is the first greedy hop. */

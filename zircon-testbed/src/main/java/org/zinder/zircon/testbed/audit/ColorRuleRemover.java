@@ -8,6 +8,9 @@ import org.zinder.zircon.core.model.ColorSet;
 public final class ColorRuleRemover implements Interceptor {
     @Override
     public TunnelMessage onExitReceive(TunnelMessage message) {
+        if (message instanceof TunnelMessage.FetchBatch batch) {
+            return new TunnelMessage.FetchBatch(batch.requestId(), batch.paths(), ColorSet.ALL);
+        }
         return message instanceof TunnelMessage.Submit submit && submit.operation() instanceof Operation.Fetch
                 ? new TunnelMessage.Submit(submit.requestId(), submit.operation(), ColorSet.ALL)
                 : message;

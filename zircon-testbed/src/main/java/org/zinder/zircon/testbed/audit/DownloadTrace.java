@@ -15,6 +15,7 @@ import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
@@ -87,9 +88,8 @@ record DownloadTrace(
         }
 
         private @Nullable DownloadTrace findTrace(@Nullable TunnelMessage message) {
-            return message instanceof TunnelMessage.Submit submit
-                    ? traceByKey.get(submit.operation().key())
-                    : null;
+            List<ChunkKey> keys = SimulatedChunk.listFetchedKeys(message);
+            return keys.isEmpty() ? null : traceByKey.get(keys.getFirst());
         }
     }
 }

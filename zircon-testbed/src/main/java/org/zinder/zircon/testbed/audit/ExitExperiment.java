@@ -22,6 +22,7 @@ import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 import org.zinder.zircon.testbed.simulation.scenario.SimulationOptions;
 
@@ -166,9 +167,7 @@ final class ExitExperiment {
 
         @Override
         public TunnelMessage onExitReceive(TunnelMessage message) {
-            if (message instanceof TunnelMessage.Submit submit) {
-                recordArrival(submit.operation().key());
-            }
+            SimulatedChunk.listFetchedKeys(message).forEach(this::recordArrival);
             return message;
         }
 

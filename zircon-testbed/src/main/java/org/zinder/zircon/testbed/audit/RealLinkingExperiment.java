@@ -203,6 +203,8 @@ final class RealLinkingExperiment {
         public TunnelMessage onExitReceive(TunnelMessage message) {
             if (message instanceof TunnelMessage.Submit(var _, Operation.Fetch(ChunkKey key), var _)) {
                 recordKey(key);
+            } else if (message instanceof TunnelMessage.FetchBatch batch) {
+                batch.paths().forEach(path -> recordKey(path.baseKey()));
             }
             return exitBehavior.onExitReceive(message);
         }

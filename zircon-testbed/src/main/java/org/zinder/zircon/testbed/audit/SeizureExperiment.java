@@ -112,7 +112,7 @@ final class SeizureExperiment {
                 decodeBytes(ByteBuffer.allocate(Long.BYTES)
                         .putLong(link.fileKey().word0())
                         .array())));
-        storedKeys.addAll(listEncodings(link.rootKey()));
+        link.listRootKeys().forEach(key -> storedKeys.addAll(listEncodings(key)));
     }
 
     private void fetchAbsentKeys() throws IOException, InterruptedException {

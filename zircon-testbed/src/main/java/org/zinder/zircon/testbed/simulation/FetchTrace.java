@@ -1,6 +1,11 @@
 package org.zinder.zircon.testbed.simulation;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
@@ -10,6 +15,8 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.KeyPath;
+import org.zinder.zircon.core.model.KeySlot;
 
 /**
  * Follows one fetch request by causality and checks the {@code unlinkable} invariant on it. The check uses no color: it
@@ -23,23 +30,39 @@ import org.zinder.zircon.core.model.ColorSet;
  * @param hopCount the number of links that the key has crossed since the exit
  */
 record FetchTrace(Origin origin, int hopCount) {
-    /** Copies the key of a fetch, as serialization would, so that no store and no other request shares the instance. */
-    static TunnelMessage copyFetchedKey(TunnelMessage message) {
-        if (message instanceof TunnelMessage.Submit(int requestId, Operation.Fetch(ChunkKey key), ColorSet colors)) {
-            ChunkKey copy = new ChunkKey(key.word0(), key.word1(), key.word2(), key.word3());
-            return new TunnelMessage.Submit(requestId, new Operation.Fetch(copy), colors);
-        }
-        return message;
+    /** Copies the keys of a fetch, as serialization would, so that no store and no other request shares the instance. */
+    static TunnelMessage copyFetchedKeys(TunnelMessage message) {
+        Map<ChunkKey, ChunkKey> copies = new HashMap<>();
+        UnaryOperator<ChunkKey> copier = key ->
+                copies.computeIfAbsent(key, _ -> new ChunkKey(key.word0(), key.word1(), key.word2(), key.word3()));
+        return switch (message) {
+            case TunnelMessage.Submit(int requestId, Operation.Fetch(ChunkKey key), ColorSet colors) ->
+                new TunnelMessage.Submit(requestId, new Operation.Fetch(copier.apply(key)), colors);
+            case TunnelMessage.FetchBatch(int requestId, List<KeyPath> paths, ColorSet colors) ->
+                new TunnelMessage.FetchBatch(
+                        requestId,
+                        paths.stream().map(path -> copyPath(path, copier)).toList(),
+                        colors);
+            default -> message;
+        };
     }
 
-    /** Starts a trace when a reader seals a fetch, and records its length when the exit seals the chunk. */
-    static @Nullable FetchTrace traceSeal(NodeProcess process, TunnelMessage message) {
-        if (message instanceof TunnelMessage.Submit submit && submit.operation() instanceof Operation.Fetch fetch) {
+    private static KeyPath copyPath(KeyPath path, UnaryOperator<ChunkKey> copier) {
+        return new KeyPath(
+                copier.apply(path.baseKey()),
+                path.slots().stream()
+                        .map(slot -> new KeySlot(slot.index(), copier.apply(slot.mask())))
+                        .toList());
+    }
+
+    /** Starts a trace for each key when a reader seals a fetch, and records its length when the exit seals the chunk. */
+    static List<FetchTrace> traceSeal(NodeProcess process, TunnelMessage message) {
+        List<FetchTrace> traces = new ArrayList<>(0);
+        for (ChunkKey key : SimulatedChunk.listFetchedKeys(message)) {
             process.shard.statistics.tracedFetchCount++;
             process.node.addressHandlers.onTunnelUsed();
-            return new FetchTrace(
-                    new Origin(fetch.key(), process.node.addressHandlers, process.getNanoTime(), new AtomicBoolean()),
-                    0);
+            traces.add(new FetchTrace(
+                    new Origin(key, process.node.addressHandlers, process.getNanoTime(), new AtomicBoolean()), 0));
         }
         FetchTrace current = process.shard.currentTrace;
         if (current != null
@@ -48,13 +71,13 @@ record FetchTrace(Origin origin, int hopCount) {
                 && found.chunk().getKey().equals(current.origin.key)) {
             process.shard.statistics.recordHopCount(current.hopCount);
         }
-        return null;
+        return traces;
     }
 
     /** Continues the trace of an opened frame at the exit, which now knows the key. */
-    static void traceOpen(NodeProcess process, @Nullable FetchTrace trace) {
-        process.shard.currentTrace = trace;
-        if (trace != null) {
+    static void traceOpen(NodeProcess process, List<FetchTrace> traces) {
+        process.shard.currentTrace = traces.isEmpty() ? null : traces.getFirst();
+        for (FetchTrace trace : traces) {
             process.receivedTraces.addTrace(trace, process.getNanoTime());
             trace.checkKeyReceiver(process.node, process.shard.statistics);
         }

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.transfer.ReadAheadBudget;
 import org.zinder.zircon.testbed.simulation.engine.Shard;
 
 /** One run of a node, from its start to its crash: the timers, links and uplink queues that a crash loses. */
@@ -16,6 +17,8 @@ final class NodeProcess implements Scheduler {
     final SplittableRandom networkRandom;
     final Uplink uplink;
     final ReceivedTraces receivedTraces = new ReceivedTraces();
+    final ReadAheadBudget readAheadBudget =
+            new ReadAheadBudget(this::getNanoTime, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
     final SimulatedTransport transport;
     final @Nullable SharedCore core;
 

@@ -268,15 +268,15 @@ public final class SimulatedCryptography implements Cryptography {
         final boolean towardExit;
         final TunnelMessage plaintext;
         final int sizeBytes;
-        final @Nullable FetchTrace trace;
+        final List<FetchTrace> traces;
         boolean opened;
 
-        Frame(Channel channel, boolean towardExit, TunnelMessage plaintext, @Nullable FetchTrace trace) {
+        Frame(Channel channel, boolean towardExit, TunnelMessage plaintext, List<FetchTrace> traces) {
             this.channel = channel;
             this.towardExit = towardExit;
             this.plaintext = plaintext;
             this.sizeBytes = plaintext.getPaddedSizeBytes() + NodeCryptography.FRAME_OVERHEAD_BYTES;
-            this.trace = trace;
+            this.traces = traces;
         }
 
         @Override
@@ -296,7 +296,7 @@ public final class SimulatedCryptography implements Cryptography {
 
         @Override
         public Opaque seal(TunnelMessage message) {
-            TunnelMessage plaintext = FetchTrace.copyFetchedKey(message);
+            TunnelMessage plaintext = FetchTrace.copyFetchedKeys(message);
             return new Frame(channel, atReader, plaintext, FetchTrace.traceSeal(process, plaintext));
         }
 
@@ -309,7 +309,7 @@ public final class SimulatedCryptography implements Cryptography {
                 return null;
             }
             frame.opened = true;
-            FetchTrace.traceOpen(process, frame.trace);
+            FetchTrace.traceOpen(process, frame.traces);
             return frame.plaintext;
         }
     }

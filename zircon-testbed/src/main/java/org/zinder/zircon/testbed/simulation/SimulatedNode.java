@@ -15,6 +15,7 @@ import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.transfer.ReadAheadBudget;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 
@@ -95,6 +96,11 @@ public final class SimulatedNode {
     /** The protocol of the current process. Calls on it take effect at the network's current time. */
     public ProtocolNode getProtocolNode() {
         return Objects.requireNonNull(protocolNode, "the node is offline");
+    }
+
+    /** The memory that the transfers of the current process share. */
+    public ReadAheadBudget getReadAheadBudget() {
+        return Objects.requireNonNull(process, "the node is offline").readAheadBudget;
     }
 
     /** The timers of the current process. They run on the node's thread and end with the process. */

@@ -21,6 +21,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.KeyPath;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
@@ -157,7 +158,8 @@ final class MaliciousMember implements Interceptor {
         cipherByHop.put(hop, acceptance.cipher());
         misbehaviorCount += open.position() == Query.TunnelPosition.EXIT ? 0 : 1;
         hop.link.send(
-                new Message.Response(hop.tunnelId, new Answer.TunnelOpened(acceptance.answer())), TrafficClass.CONTROL);
+                new Message.Response(hop.tunnelId, new Answer.TunnelOpened(acceptance.answer(), 0)),
+                TrafficClass.CONTROL);
     }
 
     private void handleFrame(Hop hop, Message.TunnelFrame frame, Link.Listener protocol) {
@@ -165,7 +167,7 @@ final class MaliciousMember implements Interceptor {
             protocol.onMessage(frame);
         } else if (!behavior.isForgedAnswer()) {
             // Answered probes keep the tunnel in use, which does more harm than silence.
-            if (SimulatedCryptography.revealPlaintext(frame.sealed()) instanceof TunnelMessage.Submit) {
+            if (SimulatedCryptography.revealPlaintext(frame.sealed()) instanceof TunnelMessage.Routed) {
                 withhold(frame, protocol);
             } else {
                 protocol.onMessage(frame);
@@ -174,15 +176,21 @@ final class MaliciousMember implements Interceptor {
             TunnelMessage request = cipherByHop.get(hop).open(frame.sealed());
             sendAsExit(hop, new TunnelMessage.Receipt(request.requestId()));
             if (request instanceof TunnelMessage.Submit submit) {
-                openedRequestCount++;
-                Answer forged = forgeAnswer(submit.operation());
-                misbehaviorCount += forged == null ? 0 : 1;
-                sendAsExit(
-                        hop,
-                        new TunnelMessage.Result(
-                                submit.requestId(), forged == null ? FetchResult.RETRY_LATER : forged));
+                sendForgedResult(hop, submit.requestId(), submit.operation());
+            } else if (request instanceof TunnelMessage.FetchBatch batch) {
+                int requestId = batch.requestId();
+                for (KeyPath path : batch.paths()) {
+                    sendForgedResult(hop, requestId++, new Operation.Fetch(path.baseKey()));
+                }
             }
         }
+    }
+
+    private void sendForgedResult(Hop hop, int requestId, Operation operation) {
+        openedRequestCount++;
+        Answer forged = forgeAnswer(operation);
+        misbehaviorCount += forged == null ? 0 : 1;
+        sendAsExit(hop, new TunnelMessage.Result(requestId, forged == null ? FetchResult.RETRY_LATER : forged));
     }
 
     private void sendAsExit(Hop hop, TunnelMessage message) {

@@ -24,6 +24,8 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.KeyPath;
+import org.zinder.zircon.core.model.KeySlot;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
@@ -56,7 +58,7 @@ final class MessageGenerator {
                 observedId = requestId;
                 observedOpaque = query instanceof Query.OpenTunnel open ? open.handshakeOffer() : observedOpaque;
             }
-            case Message.Response(int _, Answer.TunnelOpened(Opaque answer)) -> observedOpaque = answer;
+            case Message.Response(int _, Answer.TunnelOpened(Opaque answer, int _)) -> observedOpaque = answer;
             case Message.TunnelFrame frame -> observedId = frame.tunnelId();
             default -> {}
         }
@@ -98,6 +100,11 @@ final class MessageGenerator {
                 new TunnelMessage.Probe(requestId),
                 new TunnelMessage.Receipt(requestId - random.nextInt(3)),
                 new TunnelMessage.Submit(requestId, drawChunkOperation(), drawColors()),
+                new TunnelMessage.FetchBatch(
+                        requestId,
+                        List.of(KeyPath.of(drawKey())
+                                .append(new KeySlot(random.nextInt(KeySlot.COUNT_PER_CHUNK), drawKey()))),
+                        drawColors()),
                 new TunnelMessage.Result(requestId - random.nextInt(3), drawAnswer()));
     }
 
@@ -113,7 +120,7 @@ final class MessageGenerator {
                         new Answer.NetworkFull(),
                         Answer.ReplicaCount.of(_ -> drawCount() & 0xff),
                         new Answer.Outcome(random.nextBoolean()),
-                        new Answer.TunnelOpened(drawOpaque()));
+                        new Answer.TunnelOpened(drawOpaque(), drawCount() & 0xff));
             case 2 ->
                 drawOneOf(
                         new Answer.Contacts(drawList(40, this::drawContact)),

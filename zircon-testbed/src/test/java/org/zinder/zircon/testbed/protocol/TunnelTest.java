@@ -116,7 +116,7 @@ class TunnelTest {
         network.setObserver((sender, receiver, message) -> {
             if (sender.equals(reader)
                     && message instanceof Message.TunnelFrame frame
-                    && SimulatedCryptography.revealPlaintext(frame.sealed()) instanceof TunnelMessage.Submit) {
+                    && SimulatedCryptography.revealPlaintext(frame.sealed()) instanceof TunnelMessage.Routed) {
                 hops.add(new Hop(receiver, frame.tunnelId()));
             }
         });

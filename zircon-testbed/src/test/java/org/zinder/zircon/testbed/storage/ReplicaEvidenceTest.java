@@ -128,7 +128,7 @@ class ReplicaEvidenceTest {
     @ParameterizedTest
     @ValueSource(ints = {10, 112})
     void savedChunkNeverHasACountOfZeroWhileTheNetworkGrowsEightfold(int joinsPerRound) {
-        try (Archive archive = new Archive(4, 16)) {
+        try (Archive archive = new Archive(4, 16, network -> network.setChunkCostFunction(_ -> 10_000_000))) {
             List<SimulatedNode> firstNodes = archive.drawNodes(2);
             for (int index = 0; index < 60; index++) {
                 assertThat(archive.insertChunk(archive.drawNode())).isTrue();
@@ -141,7 +141,7 @@ class ReplicaEvidenceTest {
 
                 assertThat(countReplicas(archive, firstNodes, archive.keys)).doesNotContain(OptionalInt.of(0));
             }
-            archive.network.runFor(Duration.ofMinutes(5));
+            archive.network.runFor(Duration.ofMinutes(20));
             assertThat(countReplicas(archive, firstNodes, archive.keys)).allMatch(count -> count.orElse(0) > 1);
         }
     }

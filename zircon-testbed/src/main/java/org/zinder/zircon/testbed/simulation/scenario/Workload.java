@@ -9,20 +9,25 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
-import org.zinder.zircon.core.file.Stripe;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.transfer.FileWriter;
 import org.zinder.zircon.testbed.bench.ZipfSampler;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedFile;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /** Open-loop load: Poisson arrivals at uniformly drawn nodes, whatever became of earlier requests. */
 final class Workload {
-    private static final int DOCUMENT_CHUNK_COUNT = 1 + (int) Stripe.getChunkCount(Download.DOCUMENT_DATA_COUNT);
+
+    /** What a document counts toward the load. It is fixed, so that more parity does not mean fewer documents. */
+    private static final int FETCHES_PER_DOCUMENT = 229;
+
     private static final double DOCUMENT_INSERTS_PER_SECOND = 200 / 3600.0;
     private static final double CHUNK_INSERTS_PER_FETCH = 1 / 2000.0;
     private static final int POPULAR_CHUNK_COUNT = 7_500;
@@ -60,16 +65,16 @@ final class Workload {
     private void setBenchRates(double load) {
         setRate(RequestKind.CHUNK, 0.04 * load);
         setRate(RequestKind.POPULAR_CHUNK, 0.76 * load);
-        setRate(RequestKind.DOCUMENT, 0.2 * load / DOCUMENT_CHUNK_COUNT);
+        setRate(RequestKind.DOCUMENT, 0.2 * load / FETCHES_PER_DOCUMENT);
         setRate(RequestKind.CHUNK_INSERT, 3 * CHUNK_INSERTS_PER_FETCH * load);
     }
 
     private void setArchiveRates(double load) {
         setRate(RequestKind.CHUNK, 0.1 * load);
         setRate(RequestKind.ABSENT_KEY, 0.0025 * load);
-        setRate(RequestKind.DOCUMENT, 0.7875 * load / DOCUMENT_CHUNK_COUNT);
-        setRate(RequestKind.VIDEO, 0.1 * load / Download.VIDEO_LAYOUT.getBlockCount(0));
-        setRate(RequestKind.SEEK, 0.01 * load / (1 + Download.MEGABYTE_CHUNK_COUNT));
+        setRate(RequestKind.DOCUMENT, 0.7875 * load / FETCHES_PER_DOCUMENT);
+        setRate(RequestKind.VIDEO, 0.1 * load / SimulatedFile.VIDEO.getBlockCount(0));
+        setRate(RequestKind.SEEK, 0.01 * load / (1 + Download.MEGABYTE_BLOCK_COUNT));
         setRate(RequestKind.CHUNK_INSERT, CHUNK_INSERTS_PER_FETCH * load);
     }
 
@@ -131,18 +136,20 @@ final class Workload {
     private Consumer<UserRequest> createAction(RequestKind kind) {
         SplittableRandom coldRandom = random.split();
         SplittableRandom hotRandom = new SplittableRandom(hotContentSeed);
-        Supplier<ChunkKey> coldKeys = () -> archive.drawColdKey(coldRandom);
+        long coldSeed = coldRandom.nextLong();
+        LongFunction<ChunkKey> coldKeys = number -> archive.drawColdKey(new SplittableRandom(coldSeed + number));
+        LongFunction<ChunkKey> hotKeys = number -> archive.drawHotKey(new SplittableRandom(hotContentSeed + number));
         return switch (kind) {
-            case CHUNK -> request -> fetchChunk(request, coldKeys.get());
+            case CHUNK -> request -> fetchChunk(request, coldKeys.apply(0));
             case POPULAR_CHUNK -> {
                 ChunkKey key = archive.drawHotKey(new SplittableRandom(hotContentSeed + popularRanks.drawRank(random)));
                 yield request -> fetchChunk(request, key);
             }
             case ABSENT_KEY -> request -> fetchChunk(request, Archive.drawAbsentKey(coldRandom));
-            case DOCUMENT -> request -> new Download(request, coldKeys).fetchDocument();
-            case VIDEO -> request -> new Download(request, coldKeys).fetchVideo();
-            case SEEK -> request -> new Download(request, coldKeys).fetchSeekTarget();
-            case HOT_DOCUMENT -> request -> new Download(request, () -> archive.drawHotKey(hotRandom)).fetchDocument();
+            case DOCUMENT -> request -> Download.fetchDocument(request, coldKeys);
+            case VIDEO -> request -> Download.fetchVideo(request, coldKeys);
+            case SEEK -> request -> Download.fetchSeekTarget(request, coldKeys);
+            case HOT_DOCUMENT -> request -> Download.fetchDocument(request, hotKeys);
             case HOT_CHUNK -> request -> fetchChunk(request, archive.drawHotKey(hotRandom));
             case HOT_ABSENT_KEY -> request -> fetchChunk(request, Archive.drawAbsentKey(hotRandom));
             case CHUNK_INSERT -> {
@@ -151,9 +158,9 @@ final class Workload {
             }
             case DOCUMENT_INSERT -> {
                 List<ChunkKey> keys = Stream.generate(() -> archive.createInsertKey(random))
-                        .limit(DOCUMENT_CHUNK_COUNT)
+                        .limit(SimulatedFile.DOCUMENT_CHUNK_COUNT)
                         .toList();
-                yield request -> new Upload(request, keys).start();
+                yield request -> insertFile(request, keys);
             }
             case SLOW_READER_VIDEO, FIRST_MEGABYTE, READ_BACK ->
                 throw new IllegalArgumentException("kind " + kind + " derives from another kind and has no rate");
@@ -168,12 +175,17 @@ final class Workload {
     }
 
     private static void insertChunk(UserRequest request, ChunkKey key) {
-        request.reader.getProtocolNode().getSharedSession().insert(new SimulatedChunk(key), result -> {
-            boolean saved = result == InsertResult.SAVED;
-            if (saved) {
-                request.acknowledgedKeys.add(key);
-            }
-            request.finish(saved);
+        new RecordingSession(request.reader.getProtocolNode().getSharedSession(), request)
+                .insert(new SimulatedChunk(key), result -> request.finish(result == InsertResult.SAVED));
+    }
+
+    private static void insertFile(UserRequest request, List<ChunkKey> keys) {
+        ChunkSession session =
+                new RecordingSession(request.reader.getProtocolNode().openSession(), request);
+        FileWriter writer = new FileWriter(session, request.reader.getReadAheadBudget(), () -> {});
+        writer.finish(keys.stream().<Chunk>map(SimulatedChunk::new).toList(), result -> {
+            request.finish(result == InsertResult.SAVED);
+            writer.close();
         });
     }
 

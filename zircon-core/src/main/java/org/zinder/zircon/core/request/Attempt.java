@@ -1,0 +1,42 @@
+package org.zinder.zircon.core.request;
+
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.KeyPath;
+
+/** One submission of a request through one tunnel. */
+final class Attempt {
+    final Request request;
+    final RequestTable table;
+    final ColorSet allowedColors;
+    /** How the exit finds the chunk. */
+    final KeyPath path;
+
+    final long sentAtNanos;
+    /** When the answer would arrive if nothing queued. */
+    final long readyAtNanos;
+
+    /** When the answer is expected, by the latest {@link Forecast}. */
+    long expectedAtNanos;
+
+    /** The most fetches that the node has had in flight together with this one. */
+    int concurrentCount;
+
+    /** When the exit confirmed the receipt of an insert, or -1. */
+    long acknowledgedAtNanos = -1;
+
+    Attempt(
+            Request request,
+            RequestTable table,
+            ColorSet allowedColors,
+            KeyPath path,
+            long sentAtNanos,
+            long readyAtNanos) {
+        this.request = request;
+        this.table = table;
+        this.allowedColors = allowedColors;
+        this.path = path;
+        this.sentAtNanos = sentAtNanos;
+        this.readyAtNanos = readyAtNanos;
+        this.expectedAtNanos = readyAtNanos;
+    }
+}

@@ -1,0 +1,148 @@
+package org.zinder.zircon.core.request;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.tunnel.Tunnel;
+
+/**
+ * Predicts, at one instant, when each open fetch will be answered, and when a new one would be. A chunk is ready after
+ * the tunnel's round trip and greedy routing. It then queues for its tunnel, and for the guard that tunnels share.
+ */
+final class Forecast {
+    /** Greedy routing from the exit, and the transfer of a chunk over each hop of the tunnel. */
+    private static final long MIN_ROUTING_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** Long round trips to the exits mean slow links, on which greedy routing takes longer too. */
+    private static final double ROUTING_PER_ROUND_TRIP = 0.6;
+
+    /** Latencies have a long tail, so an overdue answer is expected to take this multiple of its delay again. */
+    private static final int OVERDUE_FACTOR = 3;
+
+    /** The further delay that is expected of a tunnel whose exit has not acknowledged in time. */
+    private static final long SILENT_TUNNEL_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** An interactive fetch must be sent again well before its deadline, however overloaded the host is. */
+    private static final long MAX_LAG_ALLOWANCE_NANOS = Duration.ofMillis(1200).toNanos();
+
+    final long nowNanos;
+
+    private final Map<RequestTable, Queue> tunnelQueues = new HashMap<>();
+    private final Map<Peer, Queue> guardQueues = new HashMap<>();
+    private final long downlinkIntervalNanos;
+    private final boolean downlinkBusy;
+    private final long routingNanos;
+    private int inFlightCount;
+
+    private static final class Queue {
+        final long intervalNanos;
+        long busyUntilNanos;
+
+        Queue(long intervalNanos, long nowNanos) {
+            this.intervalNanos = intervalNanos;
+            this.busyUntilNanos = nowNanos;
+        }
+
+        long getNextFinishNanos(long readyAtNanos) {
+            return Math.max(busyUntilNanos, readyAtNanos) + intervalNanos;
+        }
+
+        long addChunk(long readyAtNanos) {
+            busyUntilNanos = getNextFinishNanos(readyAtNanos);
+            return busyUntilNanos;
+        }
+    }
+
+    /** Sets {@link Attempt#expectedAtNanos} of all open fetches. */
+    Forecast(Collection<RequestTable> tables, DownlinkEstimator downlink, long nowNanos) {
+        this.nowNanos = nowNanos;
+        this.downlinkIntervalNanos = downlink.getIntervalNanos();
+        this.downlinkBusy = downlink.isBusy(nowNanos);
+        double meanRoundTripNanos = tables.stream()
+                .mapToLong(table -> table.tunnel.getRoundTripNanos())
+                .average()
+                .orElse(0);
+        this.routingNanos = Math.max(MIN_ROUTING_NANOS, (long) (ROUTING_PER_ROUND_TRIP * meanRoundTripNanos));
+        List<Attempt> inFlight = new ArrayList<>();
+        for (RequestTable table : tables) {
+            boolean responsive = table.tunnel.getHealth() == Tunnel.Health.RESPONSIVE;
+            // A batch is answered in any order, so a chunk that is needed may follow all that are not.
+            List<Attempt> fetches = new ArrayList<>(table.getFetches());
+            fetches.sort(Comparator.comparing(attempt -> !attempt.request.isFinished()));
+            for (Attempt attempt : fetches) {
+                attempt.expectedAtNanos = getTunnelQueue(table).addChunk(attempt.readyAtNanos)
+                        + OVERDUE_FACTOR * table.estimator.getOverdueNanos(attempt, nowNanos)
+                        + (responsive ? 0 : SILENT_TUNNEL_NANOS);
+                if (responsive) {
+                    inFlight.add(attempt);
+                }
+            }
+        }
+        inFlight.sort(Comparator.comparingLong(attempt -> attempt.readyAtNanos));
+        for (Attempt attempt : inFlight) {
+            addToGuardQueue(attempt);
+            attempt.concurrentCount = Math.max(attempt.concurrentCount, inFlight.size());
+        }
+    }
+
+    /** When a request that is sent now would be answered if nothing queued. */
+    long getReadyNanos(RequestTable table, Request request) {
+        Tunnel tunnel = table.tunnel;
+        // The lag counts for the tunnel and again for greedy routing.
+        return nowNanos
+                + tunnel.getRoundTripNanos()
+                + Math.min(MAX_LAG_ALLOWANCE_NANOS, 2 * tunnel.getLagAllowanceNanos())
+                + (1 + request.getPathDepth()) * routingNanos;
+    }
+
+    /** When the chunk of a new fetch would arrive. */
+    long getFinishNanos(RequestTable table, long readyAtNanos) {
+        return Math.max(
+                getTunnelFinishNanos(table, readyAtNanos), getGuardQueue(table).getNextFinishNanos(readyAtNanos));
+    }
+
+    /** The same if the tunnel did not share its guard. */
+    long getTunnelFinishNanos(RequestTable table, long readyAtNanos) {
+        return getTunnelQueue(table).getNextFinishNanos(readyAtNanos);
+    }
+
+    /** When the downlink will have delivered all open fetches. Behind a full one, a duplicate only delays its original. */
+    long getDrainedNanos() {
+        return nowNanos + inFlightCount * downlinkIntervalNanos;
+    }
+
+    /** Whether the wait for this node's downlink alone may explain that {@code attempt} has no answer yet. */
+    boolean mayWaitForDownlink(Attempt attempt) {
+        return downlinkBusy && nowNanos - attempt.readyAtNanos < attempt.concurrentCount * downlinkIntervalNanos;
+    }
+
+    void addFetch(Attempt attempt) {
+        attempt.expectedAtNanos = getTunnelQueue(attempt.table).addChunk(attempt.readyAtNanos);
+        addToGuardQueue(attempt);
+    }
+
+    private void addToGuardQueue(Attempt attempt) {
+        inFlightCount++;
+        attempt.expectedAtNanos =
+                Math.max(attempt.expectedAtNanos, getGuardQueue(attempt.table).addChunk(attempt.readyAtNanos));
+    }
+
+    private Queue getTunnelQueue(RequestTable table) {
+        return tunnelQueues.computeIfAbsent(table, _ -> {
+            Attempt oldest =
+                    table.getFetches().isEmpty() ? null : table.getFetches().getFirst();
+            return new Queue(table.estimator.getIntervalNanos(oldest, nowNanos), nowNanos);
+        });
+    }
+
+    private Queue getGuardQueue(RequestTable table) {
+        return guardQueues.computeIfAbsent(
+                table.tunnel.getGuard(),
+                _ -> new Queue(LatencyEstimator.getChunkNanos(table.tunnel.getGuardBytesPerSecond()), nowNanos));
+    }
+}

@@ -1,0 +1,59 @@
+package org.zinder.zircon.core.request;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the time between the chunks of one tunnel, from its advertised capacity and then from its answers. */
+final class LatencyEstimator {
+    /** A chunk with packet headers and link parity, at the share of an uplink that the transport uses. */
+    private static final double CHUNK_WIRE_BYTES = 39_000;
+
+    private static final double SMOOTHING = 0.15;
+
+    /** After this long without a fetch, the congestion that the tunnel met has probably ended. */
+    private static final long MAX_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private final long minIntervalNanos;
+    private double intervalNanos;
+    private long answeredAtNanos;
+    private long latestAnsweredSendNanos;
+
+    LatencyEstimator(int capacityBytesPerSecond) {
+        minIntervalNanos = getChunkNanos(capacityBytesPerSecond);
+        intervalNanos = minIntervalNanos;
+    }
+
+    static long getChunkNanos(int bytesPerSecond) {
+        return (long) (CHUNK_WIRE_BYTES * 1e9 / Math.max(1, bytesPerSecond));
+    }
+
+    /** Call when a fetch enters a tunnel that has none open. */
+    void recordStart(long nowNanos) {
+        if (nowNanos - answeredAtNanos > MAX_IDLE_NANOS) {
+            intervalNanos = minIntervalNanos;
+        }
+    }
+
+    /** Time in which the answer could not have arrived says nothing about the tunnel's rate. */
+    void recordChunk(Attempt attempt, long nowNanos) {
+        intervalNanos += SMOOTHING * (getSilenceNanos(attempt, nowNanos) - intervalNanos);
+        answeredAtNanos = nowNanos;
+        latestAnsweredSendNanos = Math.max(latestAnsweredSendNanos, attempt.sentAtNanos);
+    }
+
+    /** The interval, which grows while the tunnel owes the answer to {@code oldest}. */
+    long getIntervalNanos(@Nullable Attempt oldest, long nowNanos) {
+        double excessNanos = oldest == null ? 0 : Math.max(0, getSilenceNanos(oldest, nowNanos) - intervalNanos);
+        return Math.max(minIntervalNanos, (long) (intervalNanos + SMOOTHING * excessNanos));
+    }
+
+    /** How long the tunnel has delivered nothing although it could, or only chunks that were requested later. */
+    long getOverdueNanos(Attempt attempt, long nowNanos) {
+        long overtakenNanos = latestAnsweredSendNanos - attempt.sentAtNanos;
+        return Math.max(0, Math.max(overtakenNanos, getSilenceNanos(attempt, nowNanos) - (long) intervalNanos));
+    }
+
+    private long getSilenceNanos(Attempt attempt, long nowNanos) {
+        return Math.max(0, nowNanos - Math.max(answeredAtNanos, attempt.readyAtNanos));
+    }
+}

@@ -1,0 +1,215 @@
+package org.zinder.zircon.core.request;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.KeyPath;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Counters;
+import org.zinder.zircon.core.tunnel.Tunnel;
+import org.zinder.zircon.core.tunnel.TunnelPool;
+
+/**
+ * Plans all requests of a node over its tunnels. A new transfer is sent at once. Everything later is sent on a timer, in
+ * batches, so the time of a request does not show a guard which chunk caused it ({@code deniable}).
+ */
+public final class RequestScheduler {
+    /** The deadline of a bulk request, which {@link TimeoutPolicy} derives from its progress. */
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private static final Duration MEAN_ROUND_INTERVAL = Duration.ofMillis(40);
+
+    /** No answer is overdue enough for a duplicate until this long after it could have been ready. */
+    private static final long MIN_OVERDUE_NANOS = Duration.ofMillis(150).toNanos();
+
+    private final Host host;
+    private final TunnelPool pool;
+    private final Counters counters;
+    private final HedgePolicy hedgePolicy;
+    private final DownlinkEstimator downlink = new DownlinkEstimator();
+    private final RequestQueue queue = new RequestQueue();
+    private final Alarm roundAlarm;
+    private final Map<Tunnel, RequestTable> tables = new LinkedHashMap<>(0);
+    private final RequestTable.Listener tableListener = new TableListener();
+    private final Set<Object> activeFlows = new HashSet<>(0);
+
+    /** In the order of their submission. Each round removes those that have ended. */
+    private List<Request> requests = new ArrayList<>(0);
+
+    private long nextRoundAtNanos;
+
+    public RequestScheduler(Host host, TunnelPool pool, Counters counters) {
+        this.host = host;
+        this.pool = pool;
+        this.counters = counters;
+        this.hedgePolicy = new HedgePolicy(host.scheduler());
+        this.roundAlarm = new Alarm(host.scheduler(), this::runRound);
+        pool.setChangeListener(this::runRoundSoon);
+    }
+
+    /**
+     * Calls back once unless cancelled, never inside this call, with the answer and the colors that it was routed through.
+     *
+     * @param deadlineNanos the time at which an interactive request fails, or {@link #NO_DEADLINE}
+     */
+    public Cancellable submit(
+            RequestOwner owner,
+            RequestGroup group,
+            RequestPlan plan,
+            long deadlineNanos,
+            BiConsumer<Answer, ColorSet> callback) {
+        Request request = new Request(host, owner, group, plan, deadlineNanos, callback);
+        requests.add(request);
+        if (plan.key().listPaths().isEmpty()) {
+            plan.key().whenResolved(_ -> runRoundSoon());
+        }
+        if (activeFlows.add(group.flow) || deadlineNanos != NO_DEADLINE) {
+            runRoundSoon();
+        } else if (!request.hasKind(RequestPlan.Kind.FETCH) || request.isUrgent()) {
+            roundAlarm.runWithin(MEAN_ROUND_INTERVAL.dividedBy(4));
+        } else {
+            roundAlarm.runWithin(nextRoundAtNanos - host.scheduler().getNanoTime());
+        }
+        return request;
+    }
+
+    /** Cancels the requests of {@code owner}, and has the tunnels that it used replaced. */
+    public void closeOwner(RequestOwner owner) {
+        requests.stream().filter(request -> request.owner == owner).forEach(Request::cancel);
+        pool.releaseTunnels(owner);
+    }
+
+    private void runRoundSoon() {
+        if (!requests.isEmpty()) {
+            roundAlarm.runWithin(0);
+        }
+    }
+
+    private void runRound() {
+        long nowNanos = host.scheduler().getNanoTime();
+        updateRequests(nowNanos);
+        tables.values().forEach(table -> table.removeAbandonedAttempts(nowNanos));
+        if (requests.isEmpty()) {
+            downlink.reset();
+        } else {
+            sendRequests(nowNanos);
+        }
+        if (!queue.isEmpty() && !pool.hasTwoExitColors()) {
+            pool.shortenBuildPause();
+        }
+        scheduleRound(nowNanos);
+    }
+
+    /** Fails the requests that have timed out, and queues those that no tunnel carries. */
+    private void updateRequests(long nowNanos) {
+        for (Request request : List.copyOf(requests)) {
+            if (nowNanos >= TimeoutPolicy.getDeadlineNanos(request)) {
+                request.fail();
+            }
+        }
+        requests = requests.stream()
+                .filter(request -> !request.isFinished())
+                .collect(Collectors.toCollection(ArrayList::new));
+        activeFlows.clear();
+        for (Request request : requests) {
+            activeFlows.add(request.group.flow);
+            if (!request.queued
+                    && request.needsAttempt()
+                    && request.retryAtNanos <= nowNanos
+                    && !request.plan.key().listPaths().isEmpty()) {
+                queue.addRequest(request);
+            }
+        }
+    }
+
+    private void sendRequests(long nowNanos) {
+        List<RequestTable> usable = pool.getTunnels().stream()
+                .filter(Tunnel::isUsable)
+                .map(tunnel -> tables.computeIfAbsent(tunnel, _ -> new RequestTable(host, tunnel, tableListener)))
+                .toList();
+        Forecast forecast = new Forecast(tables.values(), downlink, nowNanos);
+        TunnelSelector selector =
+                new TunnelSelector(usable, forecast, host.transport().getUplinkBytesPerSecond());
+        HedgePolicy.Sender sender = (request, latestNanos) -> {
+            TunnelSelector.Choice choice = selector.selectTunnel(request);
+            if (choice == null || choice.finishAtNanos() > latestNanos) {
+                return false;
+            }
+            sendAttempt(request.createAttempt(choice.table(), nowNanos, choice.readyAtNanos()), forecast);
+            return true;
+        };
+        queue.sendUrgentRequests(request -> sender.trySend(request, Long.MAX_VALUE));
+        hedgePolicy.sendDuplicates(requests, forecast, sender);
+        queue.sendBulkRequests(request -> sender.trySend(request, Long.MAX_VALUE));
+        usable.forEach(RequestTable::sendBatch);
+    }
+
+    private void sendAttempt(Attempt attempt, Forecast forecast) {
+        Request request = attempt.request;
+        counters.increment(request.attemptCount > 1 ? Counters.Event.CLIENT_RETRIES : Counters.Event.CLIENT_ATTEMPTS);
+        if (request.owner.claimsTunnels) {
+            pool.claimTunnel(attempt.table.tunnel, request.owner);
+        }
+        if (request.hasKind(RequestPlan.Kind.FETCH)) {
+            forecast.addFetch(attempt);
+        }
+        attempt.table.addAttempt(attempt);
+    }
+
+    /** While nothing waits and no answer is due, rounds are skipped, so a single fetch costs few wakeups. */
+    private void scheduleRound(long nowNanos) {
+        nextRoundAtNanos =
+                nowNanos + Alarm.addJitter(MEAN_ROUND_INTERVAL, host.random()).toNanos();
+        long dueAtNanos = Long.MAX_VALUE;
+        for (Request request : requests) {
+            long checkAtNanos = request.needsAttempt()
+                            || request.openAttempts.getLast().table.tunnel.getHealth() != Tunnel.Health.RESPONSIVE
+                    ? request.retryAtNanos
+                    : request.openAttempts.getLast().readyAtNanos + MIN_OVERDUE_NANOS;
+            dueAtNanos = Math.min(
+                    dueAtNanos,
+                    Math.min(Math.max(checkAtNanos, nextRoundAtNanos), TimeoutPolicy.getDeadlineNanos(request)));
+        }
+        if (!requests.isEmpty()) {
+            roundAlarm.runWithin(dueAtNanos - nowNanos);
+        } else if (!tables.values().stream().allMatch(RequestTable::isIdle)) {
+            roundAlarm.runWithin(MIN_OVERDUE_NANOS);
+        }
+    }
+
+    private final class TableListener implements RequestTable.Listener {
+        /** An answer to a {@link KeyPath} waits until the reader has the key with which to verify it. */
+        @Override
+        public void onAnswer(Attempt attempt, Answer answer) {
+            if (answer instanceof FetchResult.Found) {
+                downlink.recordChunk(host.scheduler().getNanoTime());
+                hedgePolicy.recordChunk();
+            }
+            attempt.expectedAtNanos = 0;
+
+            attempt.request.plan.key().whenResolved(key -> {
+                attempt.request.onAnswer(attempt, key, answer, host.scheduler().getNanoTime());
+                if (!attempt.request.isFinished()) {
+                    roundAlarm.runWithin(
+                            attempt.request.retryAtNanos - host.scheduler().getNanoTime());
+                }
+            });
+        }
+
+        @Override
+        public void onClosed(RequestTable table) {
+            tables.remove(table.tunnel);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package org.zinder.zircon.core.request;
+
+import java.time.Duration;
+
+/** When a request fails, and how long it waits after a refusal. There is no limit on attempts. */
+final class TimeoutPolicy {
+    /** A bulk request fails when its owner has had no final answer for this long, so a slow link fails nothing. */
+    private static final long PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** It also fails when the network has refused it for this long, whatever the progress of others. */
+    private static final long REFUSAL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+    private static final long FIRST_RETRY_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+    private static final int MAX_RETRY_DOUBLINGS = 4;
+
+    /** An insert costs k uploads and is slow only under overload, so all its delays and timeouts are this much longer. */
+    private static final int INSERT_DELAY_FACTOR = 4;
+
+    private TimeoutPolicy() {}
+
+    static long getDeadlineNanos(Request request) {
+        if (request.fixedDeadlineNanos != RequestScheduler.NO_DEADLINE) {
+            return request.fixedDeadlineNanos;
+        }
+        int factor = getDelayFactor(request);
+        long deadlineNanos =
+                Math.max(request.submittedAtNanos, request.owner.progressAtNanos) + factor * PROGRESS_TIMEOUT_NANOS;
+        return request.refusalCount > 0 && request.openAttempts.isEmpty()
+                ? Math.min(deadlineNanos, request.firstRefusalAtNanos + factor * REFUSAL_TIMEOUT_NANOS)
+                : deadlineNanos;
+    }
+
+    static long getRetryDelayNanos(Request request) {
+        return (FIRST_RETRY_DELAY_NANOS << Math.min(request.refusalCount - 1, MAX_RETRY_DOUBLINGS))
+                * getDelayFactor(request);
+    }
+
+    static int getDelayFactor(Request request) {
+        return request.hasKind(RequestPlan.Kind.INSERT) ? INSERT_DELAY_FACTOR : 1;
+    }
+}

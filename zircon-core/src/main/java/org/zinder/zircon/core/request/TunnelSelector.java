@@ -1,0 +1,140 @@
+package org.zinder.zircon.core.request;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.tunnel.Tunnel;
+import org.zinder.zircon.core.tunnel.TunnelPool;
+
+/** Chooses the tunnel in which a request is expected to finish first, among those that it may use and that have capacity. */
+final class TunnelSelector {
+    /** A bulk fetch is sent if its chunk would queue for at most this long. */
+    private static final long MAX_QUEUE_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+
+    /** The same for a stripe with parity, which leaves at once, since feedback would come too late for it. */
+    private static final long MAX_STRIPE_QUEUE_DELAY_NANOS =
+            Duration.ofMillis(900).toNanos();
+
+    /** Limits the exits that see keys of one file, and leaves free tunnels to other requests. */
+    private static final int MAX_OWNED_COUNT = 8;
+
+    /** A relay buffers this many chunks for one tunnel. */
+    private static final int MAX_BULK_COUNT = 80;
+
+    /** The chunks that are on their way to exits take the node's uplink at most this long, but two always may. */
+    private static final long MAX_UPLOAD_NANOS = Duration.ofMillis(900).toNanos();
+
+    private static final int MIN_UPLOAD_COUNT = 2;
+
+    /** Makes a tunnel that the request has tried, or that is late, the last resort. */
+    private static final long AVOIDANCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final int TIE_BREAK_DIVISOR = 64;
+
+    private final List<RequestTable> tables;
+    private final Forecast forecast;
+    private final long maxUploadCount;
+
+    /** {@code readyAtNanos} is as in {@link Attempt}. */
+    record Choice(RequestTable table, long readyAtNanos, long finishAtNanos) {}
+
+    /** {@code tables} are those of the usable tunnels. */
+    TunnelSelector(List<RequestTable> tables, Forecast forecast, int uplinkBytesPerSecond) {
+        this.tables = tables;
+        this.forecast = forecast;
+        this.maxUploadCount =
+                Math.max(MIN_UPLOAD_COUNT, MAX_UPLOAD_NANOS / LatencyEstimator.getChunkNanos(uplinkBytesPerSecond));
+    }
+
+    /** Returns null if no tunnel can take {@code request} now. */
+    @Nullable
+    Choice selectTunnel(Request request) {
+        if (request.hasKind(RequestPlan.Kind.INSERT)
+                && tables.stream()
+                                .mapToInt(RequestTable::getUnacknowledgedInsertCount)
+                                .sum()
+                        >= maxUploadCount) {
+            return null;
+        }
+        Choice best = null;
+        long bestRank = Long.MAX_VALUE;
+        for (RequestTable table : listCandidates(request)) {
+            if (evaluateTunnel(table, request) instanceof Choice choice) {
+                long rank = getRankNanos(choice, request);
+                if (rank < bestRank) {
+                    best = choice;
+                    bestRank = rank;
+                }
+            }
+        }
+        return best;
+    }
+
+    private List<RequestTable> listCandidates(Request request) {
+        List<RequestTable> permitted = tables.stream()
+                .filter(table -> request.permitsExit(table.tunnel.getExitColor()))
+                .toList();
+        List<Peer> ownedGuards = permitted.stream()
+                .map(table -> table.tunnel)
+                .filter(tunnel -> tunnel.isOwnedBy(request.owner) && tunnel.getHealth() == Tunnel.Health.RESPONSIVE)
+                .map(Tunnel::getGuard)
+                .toList();
+        List<RequestTable> available = permitted.stream()
+                .filter(table -> table.tunnel.isOwnedBy(request.owner)
+                        || (table.tunnel.isFree()
+                                && (ownedGuards.size() < MAX_OWNED_COUNT
+                                        || !ownedGuards.contains(table.tunnel.getGuard()))))
+                .toList();
+        // Sharing a tunnel with another file lets its exit relate the two, so it happens only when tunnels run short.
+        return available.size() < Math.max(request.isUrgent() ? 1 : TunnelPool.MIN_FREE_COUNT, 1 + request.attemptCount)
+                ? permitted
+                : available;
+    }
+
+    private long getRankNanos(Choice choice, Request request) {
+        RequestTable table = choice.table();
+        boolean avoided = table.tunnel.getHealth() == Tunnel.Health.LATE || request.hasTried(table);
+        // Of two tunnels that wait for the same guard, the less loaded one wins, so that a slow relay holds fewer
+        // chunks.
+        long guardWaitNanos = request.hasKind(RequestPlan.Kind.FETCH)
+                ? choice.finishAtNanos() - forecast.getTunnelFinishNanos(table, choice.readyAtNanos())
+                : 0;
+        // A tunnel that has answered since a probe of all tunnels is known to be alive.
+        long doubtNanos = request.attemptCount > 0 ? table.tunnel.getUnacknowledgedNanos() : 0;
+        return choice.finishAtNanos()
+                - guardWaitNanos / TIE_BREAK_DIVISOR
+                + doubtNanos
+                + (avoided ? AVOIDANCE_NANOS : 0);
+    }
+
+    private @Nullable Choice evaluateTunnel(RequestTable table, Request request) {
+        Tunnel tunnel = table.tunnel;
+        if (request.isOpenIn(table)
+                || table.countAttempts() >= Tunnel.MAX_OPEN_REQUEST_COUNT
+                || (tunnel.getHealth() == Tunnel.Health.LATE && (request.attemptCount > 0 || !request.isUrgent()))) {
+            return null;
+        }
+        int openCount = table.countAttempts(request.plan.kind());
+        long readyAtNanos = forecast.getReadyNanos(table, request);
+        long finishAtNanos = request.hasKind(RequestPlan.Kind.FETCH)
+                ? forecast.getFinishNanos(table, readyAtNanos)
+                : readyAtNanos + (openCount + 1) * LatencyEstimator.getChunkNanos(tunnel.getPathBytesPerSecond());
+        boolean hasCapacity = switch (request.plan.kind()) {
+            case FETCH ->
+                openCount == 0
+                        || (openCount < MAX_BULK_COUNT
+                                && finishAtNanos - readyAtNanos
+                                        <= (request.group.getSpareCount() > 0
+                                                ? MAX_STRIPE_QUEUE_DELAY_NANOS
+                                                : MAX_QUEUE_DELAY_NANOS));
+            case INSERT ->
+                openCount < table.insertWindow.getSize()
+                        && table.getUnacknowledgedInsertCount()
+                                        * LatencyEstimator.getChunkNanos(tunnel.getPathBytesPerSecond())
+                                <= MAX_UPLOAD_NANOS;
+            case COUNT -> openCount < MAX_BULK_COUNT;
+        };
+        return hasCapacity || request.isUrgent() ? new Choice(table, readyAtNanos, finishAtNanos) : null;
+    }
+}

@@ -1,0 +1,124 @@
+package org.zinder.zircon.core.transfer;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.zinder.zircon.core.file.Stripe;
+import org.zinder.zircon.core.model.Chunk;
+
+/**
+ * Shares a node's memory for fetched chunks among its open ranges. Those whose consumers read get equal shares. One whose
+ * consumer has paused keeps its chunks only until another needs the memory.
+ */
+public final class ReadAheadBudget {
+    /** A video and two documents at full speed. */
+    public static final long DEFAULT_CAPACITY_BYTES = 48L << 20;
+
+    private static final long PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A range that holds more than one stripe leaves the rest of the capacity to new ones. */
+    private static final double LONG_RANGE_SHARE = 2.0 / 3;
+
+    /** Recovering a lost chunk needs its whole stripe, and may exceed the capacity up to this factor. */
+    private static final double OVERDRAFT_FACTOR = 1.5;
+
+    private final LongSupplier nanoClock;
+    private final int capacity;
+    private final List<Account> accounts = new ArrayList<>(0);
+    private int usedCount;
+
+    public ReadAheadBudget(LongSupplier nanoClock, long capacityBytes) {
+        this.nanoClock = nanoClock;
+        this.capacity = Math.max(Stripe.MAX_CHUNK_COUNT, Math.toIntExact(capacityBytes / Chunk.SIZE_BYTES));
+    }
+
+    /** {@code evictor} must release all that the account holds. */
+    Account openAccount(Runnable evictor) {
+        accounts.add(new Account(evictor));
+        return accounts.getLast();
+    }
+
+    /** Evicts paused accounts, the largest first, if that brings the usage down to {@code limit}. */
+    private boolean tryReduceUsage(double limit) {
+        if (usedCount <= limit) {
+            return true;
+        }
+        List<Account> paused = accounts.stream()
+                .filter(Account::isPaused)
+                .sorted(Comparator.comparingInt(Account::getHeldCount).reversed())
+                .toList();
+        if (usedCount - paused.stream().mapToInt(Account::getHeldCount).sum() > limit) {
+            return false;
+        }
+        for (int index = 0; usedCount > limit; index++) {
+            paused.get(index).evictor.run();
+        }
+        return true;
+    }
+
+    /** The chunks of one range. */
+    final class Account {
+        private final Runnable evictor;
+        private int heldCount;
+        private boolean consumerWaiting;
+        private long activeAtNanos = nanoClock.getAsLong();
+
+        private Account(Runnable evictor) {
+            this.evictor = evictor;
+        }
+
+        int getHeldCount() {
+            return heldCount;
+        }
+
+        void setConsumerWaiting(boolean waiting) {
+            consumerWaiting = waiting;
+            activeAtNanos = nanoClock.getAsLong();
+        }
+
+        /** Acquires chunks within this account's share. */
+        boolean tryAcquire(int chunkCount) {
+            int targetCount = heldCount + chunkCount;
+            long activeCount = accounts.stream()
+                    .filter(account -> account == this || (account.heldCount > 0 && !account.isPaused()))
+                    .count();
+            // Above its share, an account takes only memory that is plentiful.
+            double share = targetCount * activeCount > capacity
+                    ? 0.5
+                    : targetCount > Stripe.MAX_CHUNK_COUNT ? LONG_RANGE_SHARE : 1;
+            return tryAcquireWithin(chunkCount, share * capacity);
+        }
+
+        boolean tryOverdraw(int chunkCount) {
+            return tryAcquireWithin(chunkCount, OVERDRAFT_FACTOR * capacity);
+        }
+
+        /** Acquires chunks whatever the usage. */
+        void acquire(int chunkCount) {
+            heldCount += chunkCount;
+            usedCount += chunkCount;
+        }
+
+        void release(int chunkCount) {
+            acquire(-chunkCount);
+        }
+
+        void close() {
+            accounts.remove(this);
+        }
+
+        private boolean tryAcquireWithin(int chunkCount, double limit) {
+            boolean available = !isPaused() && tryReduceUsage(limit - chunkCount);
+            if (available) {
+                acquire(chunkCount);
+            }
+            return available;
+        }
+
+        private boolean isPaused() {
+            return !consumerWaiting && nanoClock.getAsLong() - activeAtNanos > PAUSE_NANOS;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.time.Duration;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.link.OverloadThrottle;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
+import org.zinder.zircon.core.support.TokenBucket;
+
+/** Decides when the next tunnel may be built: at a bounded rate, and slowly after failures or on an overloaded host. */
+final class BuildPacer {
+    static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /** After this many failures in a row, tunnels are built one at a time. */
+    private static final int MAX_PARALLEL_FAILURES = 6;
+
+    /** The longest pause between builds while a request waits for its first tunnel. */
+    private static final long MAX_DEMANDED_PAUSE_NANOS = 1_000_000_000;
+
+    /** Limits the dials and handshakes that this node causes at relays. */
+    private static final int BUILD_BURST = 48;
+
+    private static final double BUILDS_PER_SECOND = 1;
+
+    /** On an overloaded host a build waits longer for each tunnel or failure, so nodes with few get theirs first. */
+    private static final Duration OVERLOADED_DELAY_PER_TUNNEL = Duration.ofSeconds(8);
+
+    private static final Duration OVERLOADED_URGENT_DELAY_PER_TUNNEL = Duration.ofSeconds(1);
+
+    /**
+     * A starting process lags while it loads its classes, on an idle host too. This many builds ignore the lag, which
+     * nearly always gives exits of two colors.
+     */
+    private static final int UNTHROTTLED_FIRST_BUILD_COUNT = 4;
+
+    private final Scheduler scheduler;
+    private final Alarm retryAlarm;
+    private final TokenBucket budget;
+    private final Backoff backoff;
+    private final OverloadThrottle throttle;
+    private long unthrottledBuildCount;
+    private long buildAfterNanos;
+    private int consecutiveFailureCount;
+
+    /** A refusal sets {@code retryAlarm}, unless it waits for the end of a running build. */
+    BuildPacer(Host host, Role role, Alarm retryAlarm) {
+        this.scheduler = host.scheduler();
+        this.retryAlarm = retryAlarm;
+        this.budget = new TokenBucket(scheduler, BUILD_BURST, BUILDS_PER_SECOND);
+        this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(30), host.random());
+        this.throttle = new OverloadThrottle(host);
+        // A reader serves nobody, so no work has precedence over its tunnels.
+        this.unthrottledBuildCount = role == Role.READER ? Long.MAX_VALUE : UNTHROTTLED_FIRST_BUILD_COUNT;
+    }
+
+    /** Whether recent failures forbid a build beside the {@code runningCount} that are in progress. */
+    boolean isPaused(int runningCount) {
+        if (consecutiveFailureCount >= MAX_PARALLEL_FAILURES && runningCount > 0) {
+            return true;
+        }
+        long waitNanos = buildAfterNanos - scheduler.getNanoTime();
+        if (waitNanos > 0) {
+            retryAlarm.runWithin(waitNanos);
+        }
+        return waitNanos > 0;
+    }
+
+    /** {@code tunnelCount} includes stalled tunnels and running builds. */
+    boolean tryAcquire(boolean urgent, int tunnelCount) {
+        Duration delayPerTunnel = urgent ? OVERLOADED_URGENT_DELAY_PER_TUNNEL : OVERLOADED_DELAY_PER_TUNNEL;
+        int delayCount = tunnelCount + Math.min(consecutiveFailureCount, MAX_PARALLEL_FAILURES);
+        if (unthrottledBuildCount > 0) {
+            unthrottledBuildCount--;
+        } else if (!throttle.tryAcquire(delayPerTunnel.multipliedBy(delayCount), retryAlarm)) {
+            return false;
+        }
+        if (!budget.tryAcquire()) {
+            retryAlarm.runWithin(POLL_INTERVAL);
+            return false;
+        }
+        return true;
+    }
+
+    void shortenPause() {
+        buildAfterNanos = Math.min(buildAfterNanos, scheduler.getNanoTime() + MAX_DEMANDED_PAUSE_NANOS);
+    }
+
+    void recordFailure() {
+        consecutiveFailureCount++;
+        buildAfterNanos = scheduler.getNanoTime() + backoff.nextDelay().toNanos();
+    }
+
+    void recordSuccess() {
+        backoff.reset();
+        buildAfterNanos = 0;
+        consecutiveFailureCount = 0;
+    }
+}

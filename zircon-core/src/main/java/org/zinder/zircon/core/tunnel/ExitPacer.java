@@ -1,0 +1,69 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.support.Alarm;
+
+/**
+ * Starts the bulk fetches of all tunnels that end at this node only as fast as its uplink passes their chunks on. Under
+ * overload requests then wait here, where they take no memory and can be cancelled, and not as chunks in the queues of
+ * holders, where they would delay everyone. Tunnels take turns.
+ */
+final class ExitPacer {
+    /** The open fetches and the queued chunks together take the uplink at most this long. */
+    private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(900).toNanos();
+
+    /** This many fetches may always be open, so a backlog of other traffic slows a tunnel but does not stop it. */
+    private static final int MIN_OPEN_COUNT = 4;
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(30);
+
+    private final Transport transport;
+    private final Alarm alarm;
+    private final SequencedMap<Exit, Deque<Consumer<Runnable>>> waitingFetches = new LinkedHashMap<>(0);
+    private int openCount;
+
+    ExitPacer(Host host) {
+        this.transport = host.transport();
+        this.alarm = new Alarm(host.scheduler(), this::startFetches);
+    }
+
+    /** Calls {@code fetch}, possibly inside this call, with a callback that it must run when it has ended. */
+    void addFetch(Exit exit, Consumer<Runnable> fetch) {
+        waitingFetches.computeIfAbsent(exit, _ -> new ArrayDeque<>()).addLast(fetch);
+        startFetches();
+    }
+
+    /** Drops the fetches of {@code exit} that have not started, and counts them. */
+    int removeFetches(Exit exit) {
+        return waitingFetches.remove(exit) instanceof Deque<Consumer<Runnable>> removed ? removed.size() : 0;
+    }
+
+    private void startFetches() {
+        while (hasCapacity()
+                && waitingFetches.pollFirstEntry() instanceof Map.Entry<Exit, Deque<Consumer<Runnable>>> turn) {
+            Consumer<Runnable> fetch = turn.getValue().removeFirst();
+            if (!turn.getValue().isEmpty()) {
+                waitingFetches.put(turn.getKey(), turn.getValue());
+            }
+            openCount++;
+            fetch.accept(() -> openCount--);
+        }
+        if (!waitingFetches.isEmpty()) {
+            alarm.runWithin(POLL_INTERVAL);
+        }
+    }
+
+    private boolean hasCapacity() {
+        double openNanos = openCount * 1e9 * Chunk.SIZE_BYTES / transport.getUplinkBytesPerSecond();
+        return openCount < MIN_OPEN_COUNT || openNanos + transport.getQueueDelayNanos() < MAX_BACKLOG_NANOS;
+    }
+}

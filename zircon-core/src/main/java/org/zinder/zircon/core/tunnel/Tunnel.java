@@ -1,0 +1,233 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.Uplinks;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.support.Alarm;
+
+/**
+ * One of this node's own tunnels, with its round trip and its health. A crashed relay is silent for seconds before its
+ * neighbor reports the break, so the tunnel watches for silence whenever it expects a frame from the exit.
+ */
+public final class Tunnel implements Channel.Listener {
+    /** An exit answers further requests with retry-later. */
+    public static final int MAX_OPEN_REQUEST_COUNT = 256;
+
+    private static final long SILENCE_SLACK_NANOS = 100_000_000;
+    private static final long BROKEN_SILENCE_NANOS = 4_000_000_000L;
+
+    /** A round trip waits for a processor about this often. */
+    private static final int LAGS_PER_ROUND_TRIP = 8;
+
+    /** The file that used this tunnel first. */
+    @Nullable
+    Object owner;
+
+    private final Scheduler scheduler;
+    private final Transport transport;
+    private final Channel channel;
+    private final Consumer<Tunnel> healthListener;
+    private final Alarm watchdog;
+    private @Nullable User user;
+    private int nextRequestId;
+    private long roundTripNanos;
+    private int timedRequestId = -1;
+    private long timedAtNanos;
+    private long silentSinceNanos;
+    private boolean acknowledgementPending;
+    private Health health = Health.RESPONSIVE;
+
+    /** How long the exit has been silent. */
+    public enum Health {
+        RESPONSIVE,
+        /** One round trip late, which one lost packet explains. */
+        LATE,
+        /** Two round trips late. A replacement is built. */
+        STALLED,
+        CLOSED
+    }
+
+    /** Sends the requests of a tunnel. */
+    public interface User {
+        boolean isIdle();
+
+        void onMessage(TunnelMessage message);
+
+        void onClosed();
+    }
+
+    Tunnel(Host host, Channel channel, Consumer<Tunnel> healthListener) {
+        this.scheduler = host.scheduler();
+        this.transport = host.transport();
+        this.channel = channel;
+        this.healthListener = healthListener;
+        this.watchdog = new Alarm(scheduler, this::checkSilence);
+        this.roundTripNanos = channel.getOpeningNanos();
+        channel.setListener(this);
+    }
+
+    public void setUser(User user) {
+        this.user = user;
+    }
+
+    public Peer getGuard() {
+        return channel.getGuard();
+    }
+
+    /** Guards are drawn uniformly, but used by their speed. */
+    public int getGuardBytesPerSecond() {
+        return Math.min(Uplinks.MAX_CREDITED_BYTES_PER_SECOND, getGuard().getUplinkBytesPerSecond());
+    }
+
+    /** The lowest uplink among the tunnel's nodes. */
+    public int getPathBytesPerSecond() {
+        return Math.min(getGuardBytesPerSecond(), Uplinks.getClassBytesPerSecond(channel.getSpeedClass()));
+    }
+
+    public Color getExitColor() {
+        return channel.getExitColor();
+    }
+
+    /** The colors that may see the keys in this tunnel. */
+    public ColorSet getRoutableColors() {
+        return channel.getRoutableColors();
+    }
+
+    public Health getHealth() {
+        return health;
+    }
+
+    public boolean isUsable() {
+        return health == Health.RESPONSIVE || health == Health.LATE;
+    }
+
+    /** Whether no file has used this tunnel. */
+    public boolean isFree() {
+        return owner == null;
+    }
+
+    public boolean isOwnedBy(Object candidate) {
+        return owner == candidate;
+    }
+
+    public long getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
+    /** The time that waits for the processor may add to a round trip, if the relays lag as this host does. */
+    public long getLagAllowanceNanos() {
+        return LAGS_PER_ROUND_TRIP * transport.getLagNanos();
+    }
+
+    /** How long a receipt has been outstanding. */
+    public long getUnacknowledgedNanos() {
+        return acknowledgementPending ? scheduler.getNanoTime() - silentSinceNanos : 0;
+    }
+
+    public int allocateRequestId() {
+        return nextRequestId++;
+    }
+
+    /** {@code timed} makes the receipt a sample of the round trip, which is valid if no chunk is ahead of it. */
+    public void send(TunnelMessage message, boolean timed) {
+        // An insert's receipt waits for the upload of the chunk, so only a probe shows whether the tunnel is alive.
+        boolean hasChunk = message.getPaddedSizeBytes() == TunnelMessage.LARGE_SIZE_BYTES;
+        if (!acknowledgementPending && (!hasChunk || timed)) {
+            silentSinceNanos = scheduler.getNanoTime();
+        }
+        if (timed && !hasChunk) {
+            timedRequestId = message.requestId();
+            timedAtNanos = scheduler.getNanoTime();
+        }
+        acknowledgementPending |= !hasChunk;
+        watchdog.runWithin(getSilenceLimitNanos());
+        channel.send(message);
+    }
+
+    /** Ends all open requests at the exit, and drops their chunks from the queues of the relays. */
+    public void cancelRequests() {
+        channel.cancelRequests();
+    }
+
+    boolean isIdle() {
+        return user == null || user.isIdle();
+    }
+
+    /** Asks the exit for a receipt, unless one is pending. */
+    void probe() {
+        if (!acknowledgementPending && health != Health.CLOSED) {
+            send(new TunnelMessage.Probe(allocateRequestId()), true);
+        }
+    }
+
+    void close() {
+        if (health != Health.CLOSED) {
+            channel.close();
+            watchdog.cancel();
+            if (user != null) {
+                user.onClosed();
+            }
+            setHealth(Health.CLOSED);
+        }
+    }
+
+    @Override
+    public void onBroken() {
+        close();
+    }
+
+    @Override
+    public void onMessage(TunnelMessage message) {
+        silentSinceNanos = scheduler.getNanoTime();
+        acknowledgementPending = false;
+        setHealth(Health.RESPONSIVE);
+        if (message instanceof TunnelMessage.Receipt(int requestId) && requestId == timedRequestId) {
+            // Loss only lengthens a sample, so the estimate follows a lower one at once and a higher one slowly.
+            long sampleNanos = silentSinceNanos - timedAtNanos;
+            roundTripNanos = Math.min(sampleNanos, roundTripNanos + (sampleNanos - roundTripNanos) / 8);
+        }
+        if (user != null) {
+            user.onMessage(message);
+        }
+    }
+
+    private long getSilenceLimitNanos() {
+        return roundTripNanos + SILENCE_SLACK_NANOS + getLagAllowanceNanos();
+    }
+
+    private void checkSilence() {
+        long silentNanos = scheduler.getNanoTime() - silentSinceNanos;
+        long limitNanos = getSilenceLimitNanos();
+        if (!acknowledgementPending) {
+            if (silentNanos >= limitNanos + SILENCE_SLACK_NANOS && !isIdle()) {
+                probe();
+            } else if (!isIdle()) {
+                watchdog.runWithin(limitNanos + SILENCE_SLACK_NANOS - silentNanos);
+            }
+        } else if (silentNanos >= 2 * limitNanos + BROKEN_SILENCE_NANOS) {
+            close();
+        } else if (silentNanos >= 2 * limitNanos) {
+            watchdog.runWithin(2 * limitNanos + BROKEN_SILENCE_NANOS - silentNanos);
+            setHealth(Health.STALLED);
+        } else if (silentNanos >= limitNanos) {
+            watchdog.runWithin(2 * limitNanos - silentNanos);
+            setHealth(Health.LATE);
+        } else {
+            watchdog.runWithin(limitNanos - silentNanos);
+        }
+    }
+
+    private void setHealth(Health current) {
+        if (health != current && health != Health.CLOSED) {
+            health = current;
+            healthListener.accept(this);
+        }
+    }
+}

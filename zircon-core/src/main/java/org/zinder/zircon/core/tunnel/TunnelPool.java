@@ -1,0 +1,282 @@
+package org.zinder.zircon.core.tunnel;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Counters;
+
+/**
+ * Keeps tunnels ready through all guards and replaces them on a timer, whether or not this node reads. A tunnel that
+ * carried a file is replaced early, so that unrelated files do not share an exit.
+ */
+public final class TunnelPool {
+    private static final int TARGET_COUNT = 12;
+    private static final int MAX_FREE_TUNNELS_PER_GUARD = 2;
+
+    /** A guard with this many of the latest build failures loses its share of the tunnels to the others. */
+    private static final int MAX_GUARD_FAILURES = 3;
+
+    private static final int REMEMBERED_FAILURE_COUNT = 16;
+
+    /** Enough tunnels that no file has used, to stripe the next file over several guards. */
+    public static final int MIN_FREE_COUNT = 4;
+
+    private static final int MAX_COUNT = 2 * TARGET_COUNT;
+
+    /** A document ends before this, so the handshakes of new tunnels do not compete with it. */
+    private static final Duration MEAN_REPLENISH_DELAY = Duration.ofSeconds(4);
+
+    private static final Duration MEAN_LIFETIME = Duration.ofMinutes(10);
+    private static final Duration MEAN_OUTGROWN_LIFETIME = Duration.ofSeconds(6);
+    private static final Duration MEAN_FIRST_PROBE_DELAY = Duration.ofSeconds(10);
+    private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(2);
+
+    /** A replaced tunnel stays open for up to this long. Past the count, it closes at once. */
+    private static final Duration MAX_CLOSE_DELAY = Duration.ofMinutes(3);
+
+    private static final int MAX_DELAYED_CLOSE_COUNT = TARGET_COUNT;
+
+    private final Host host;
+    private final Tunnels tunnels;
+    private final Counters counters;
+
+    private final BuildPacer pacer;
+    private final Alarm maintenanceAlarm;
+    private final List<Tunnel> active = new ArrayList<>();
+    private final List<Tunnel> expired = new ArrayList<>(0);
+    private final List<Tunnel> draining = new ArrayList<>(0);
+    private final List<Peer> buildingGuards = new ArrayList<>(0);
+    private final List<Peer> failedGuards = new ArrayList<>(0);
+    private int delayedCloseCount;
+    private boolean everBuilt;
+    private Runnable changeListener = () -> {};
+
+    public TunnelPool(Host host, Role role, Tunnels tunnels, Counters counters) {
+        this.host = host;
+        this.tunnels = tunnels;
+        this.counters = counters;
+
+        this.maintenanceAlarm = new Alarm(host.scheduler(), this::maintainTunnels);
+        this.pacer = new BuildPacer(host, role, maintenanceAlarm);
+    }
+
+    /** {@code listener} runs when a tunnel is built or its health changes. */
+    public void setChangeListener(Runnable listener) {
+        changeListener = listener;
+    }
+
+    /** A live view of the tunnels that take new requests. */
+    public List<Tunnel> getTunnels() {
+        return active;
+    }
+
+    public boolean hasEverBuiltTunnel() {
+        return everBuilt;
+    }
+
+    public int countUsable() {
+        return (int) active.stream().filter(Tunnel::isUsable).count();
+    }
+
+    /** Confirmations need exits of two colors. */
+    public boolean hasTwoExitColors() {
+        return active.stream()
+                        .filter(Tunnel::isUsable)
+                        .map(Tunnel::getExitColor)
+                        .distinct()
+                        .count()
+                >= 2;
+    }
+
+    private void maintainSoon() {
+        maintenanceAlarm.runWithin(0);
+    }
+
+    /** Ends a long pause after failures, because a new guard has linked or a request has no tunnel. */
+    public void shortenBuildPause() {
+        pacer.shortenPause();
+        maintainSoon();
+    }
+
+    public void expireAllSoon() {
+        active.forEach(tunnel -> scheduleExpiry(tunnel, MEAN_OUTGROWN_LIFETIME));
+    }
+
+    /** Records that the file of {@code owner} uses {@code tunnel}. */
+    public void claimTunnel(Tunnel tunnel, Object owner) {
+        if (tunnel.owner == null) {
+            tunnel.owner = owner;
+            maintenanceAlarm.runWithin(Alarm.addJitter(MEAN_REPLENISH_DELAY, host.random()));
+        }
+    }
+
+    public void releaseTunnels(Object owner) {
+        active.stream().filter(tunnel -> tunnel.owner == owner).forEach(this::expireTunnel);
+    }
+
+    private void onHealthChanged(Tunnel tunnel) {
+        switch (tunnel.getHealth()) {
+            // A mass failure breaks most tunnels at once. Probing all of them finds the survivors in one round trip.
+            case LATE -> active.forEach(Tunnel::probe);
+            case CLOSED -> {
+                expired.remove(tunnel);
+                draining.remove(tunnel);
+                if (active.remove(tunnel)) {
+                    counters.increment(Counters.Event.TUNNELS_BROKEN);
+                }
+                maintainSoon();
+            }
+            case STALLED, RESPONSIVE -> maintainSoon();
+        }
+        changeListener.run();
+    }
+
+    private void maintainTunnels() {
+        active.stream()
+                .filter(tunnel -> !tunnels.listLinkedGuards().contains(tunnel.getGuard()))
+                .forEach(this::expireTunnel);
+        retireExpiredTunnels();
+        draining.stream().filter(Tunnel::isIdle).toList().forEach(Tunnel::close);
+        if (!draining.isEmpty()) {
+            maintenanceAlarm.runWithin(DRAIN_INTERVAL);
+        }
+        while (countMissing() > buildingGuards.size() && active.size() + buildingGuards.size() < MAX_COUNT) {
+            if (pacer.isPaused(buildingGuards.size())) {
+                return;
+            }
+            Peer guard = selectGuard();
+            if (guard == null) {
+                maintenanceAlarm.runWithin(BuildPacer.POLL_INTERVAL);
+                return;
+            }
+            if (!pacer.tryAcquire(!hasTwoExitColors(), active.size() + buildingGuards.size())) {
+                return;
+            }
+            buildingGuards.add(guard);
+            tunnels.openTunnel(guard, channel -> onBuilt(guard, channel));
+        }
+    }
+
+    private int countMissing() {
+        List<Tunnel> current = active.stream()
+                .filter(tunnel -> tunnel.isUsable() && !expired.contains(tunnel))
+                .toList();
+        int unownedCount =
+                (int) current.stream().filter(tunnel -> tunnel.owner == null).count();
+        int unusedGuardCount = (int) tunnels.listLinkedGuards().stream()
+                .filter(guard ->
+                        !guard.isSuspected() && Collections.frequency(failedGuards, guard) < MAX_GUARD_FAILURES)
+                .filter(guard -> current.stream().noneMatch(tunnel -> tunnel.getGuard() == guard))
+                .count();
+        int missingCount =
+                Math.max(Math.max(TARGET_COUNT - current.size(), MIN_FREE_COUNT - unownedCount), unusedGuardCount);
+        return hasTwoExitColors() ? missingCount : Math.max(missingCount, 1);
+    }
+
+    /** An expired tunnel stays in use until its replacement exists. */
+    private void retireExpiredTunnels() {
+        while (!expired.isEmpty() && (countUsable() > TARGET_COUNT || active.size() >= MAX_COUNT)) {
+            Tunnel tunnel = expired.removeFirst();
+            active.remove(tunnel);
+            if (tunnel.owner == null && delayedCloseCount < MAX_DELAYED_CLOSE_COUNT) {
+                closeLater(tunnel);
+            } else {
+                draining.add(tunnel);
+            }
+        }
+    }
+
+    /**
+     * A close right after the replacement's handshake would show the guard that its neighbor owns both. A tunnel that
+     * carried a file needs no delay, since the timing of its requests has shown that already.
+     */
+    private void closeLater(Tunnel tunnel) {
+        delayedCloseCount++;
+        host.scheduler().schedule(host.random().nextLong(MAX_CLOSE_DELAY.toNanos()), () -> {
+            delayedCloseCount--;
+            draining.add(tunnel);
+            maintainSoon();
+        });
+    }
+
+    /** The responsive guard with the fewest tunnels that are free for a new file. */
+    private @Nullable Peer selectGuard() {
+        List<Peer> guards = new ArrayList<>(tunnels.listLinkedGuards());
+        guards.removeIf(guard ->
+                guard.isSuspected() || Collections.frequency(buildingGuards, guard) >= MAX_FREE_TUNNELS_PER_GUARD);
+        Collections.shuffle(guards, host.random());
+        return guards.stream().min(Comparator.comparingInt(this::getGuardRank)).orElse(null);
+    }
+
+    private int getGuardRank(Peer guard) {
+        int penalty = Collections.frequency(failedGuards, guard) / MAX_GUARD_FAILURES * TARGET_COUNT;
+        return Collections.frequency(buildingGuards, guard)
+                + listFreeTunnels(guard).size()
+                + penalty;
+    }
+
+    private List<Tunnel> listFreeTunnels(Peer guard) {
+        return active.stream()
+                .filter(tunnel -> tunnel.getGuard() == guard
+                        && tunnel.isUsable()
+                        && tunnel.owner == null
+                        && !expired.contains(tunnel))
+                .toList();
+    }
+
+    /** Tunnels that were built while other guards were unavailable make way for tunnels through those. */
+    private void expireSurplus() {
+        for (Peer guard : tunnels.listLinkedGuards()) {
+            List<Tunnel> free = listFreeTunnels(guard);
+            if (free.size() > MAX_FREE_TUNNELS_PER_GUARD && countUsable() - expired.size() > TARGET_COUNT) {
+                expireTunnel(free.getFirst());
+            }
+        }
+    }
+
+    private void onBuilt(Peer guard, @Nullable Channel channel) {
+        buildingGuards.remove(guard);
+        maintainSoon();
+        if (channel == null) {
+            counters.increment(Counters.Event.TUNNEL_BUILD_FAILURES);
+            failedGuards.add(guard);
+            if (failedGuards.size() > REMEMBERED_FAILURE_COUNT) {
+                failedGuards.removeFirst();
+            }
+            pacer.recordFailure();
+            return;
+        }
+        counters.increment(Counters.Event.TUNNELS_BUILT);
+        failedGuards.removeIf(failed -> failed == guard || failed.isClosed());
+        pacer.recordSuccess();
+        everBuilt = true;
+        Tunnel tunnel = new Tunnel(host, channel, this::onHealthChanged);
+        active.add(tunnel);
+        expireSurplus();
+        scheduleExpiry(tunnel, MEAN_LIFETIME);
+        // The handshake's duration includes waits at relays. The delay keeps the probe from revealing the stem length.
+        host.scheduler().schedule(Alarm.addJitter(MEAN_FIRST_PROBE_DELAY, host.random()), tunnel::probe);
+        changeListener.run();
+    }
+
+    private void scheduleExpiry(Tunnel tunnel, Duration meanLifetime) {
+        host.scheduler().schedule(Alarm.addJitter(meanLifetime, host.random()), () -> {
+            failedGuards.clear();
+            expireTunnel(tunnel);
+        });
+    }
+
+    private void expireTunnel(Tunnel tunnel) {
+        if (active.contains(tunnel) && !expired.contains(tunnel)) {
+            expired.add(tunnel);
+            maintainSoon();
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package org.zinder.zircon.core.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinder.zircon.core.file.EncodedFile;
+import org.zinder.zircon.core.file.FileDecoder;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.KeyPath;
+import org.zinder.zircon.core.model.KeySlot;
+
+class FileReaderTest {
+    private static final EncodedFile DOCUMENT = EncodedFile.encode(214);
+    private static final EncodedFile VIDEO = EncodedFile.encode(2000);
+
+    private long nowNanos;
+    private final ReadAheadBudget budget = new ReadAheadBudget(() -> nowNanos, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
+
+    /** The root keys were computed by release 0.1.0. */
+    @ParameterizedTest
+    @CsvSource({
+        "65, f30c36c7b5e6991c1ec12693db45b594353ec3de723023b8e985d91ff67393d4",
+        "933, 3d94ef231b605f06b5aa6813cf3112262ca63207fe670a8e5decda924bcc3cc1",
+        "934, c3ff19ddd5d6242fc18679bcd9a38cc08a185e032df45a949093a48c8b30a231",
+        "1921, 9c835a095835374a3f2ba249a2ea596343d3a15c7b29eb5704be5fa8617c57e3"
+    })
+    void fileOfVersionOneOpensWhole(int blockCount, String rootKey) {
+        EncodedFile file = EncodedFile.encodeVersionOne(blockCount);
+        assertThat(file.link().rootKey().toHex()).isEqualTo(rootKey);
+        ManualSession session =
+                new ManualSession(file.chunks().subList(4, file.chunks().size()));
+
+        assertThat(readRange(session, file, 0, blockCount)).isNull();
+    }
+
+    @Test
+    void seekRequestsItsChunksBeforeAnyAnswerByPathsThatLeadToThem() {
+        ManualSession session = new ManualSession(VIDEO.chunks());
+        openRange(session, VIDEO, 1500, 1531);
+        List<ManualSession.Fetch> fetches = List.copyOf(session.fetches);
+        List<List<KeyPath>> paths =
+                fetches.stream().map(fetch -> fetch.key().listPaths()).toList();
+
+        session.answerFetches();
+
+        assertThat(fetches).hasSize(2 + 1 + 31);
+        assertThat(paths.getLast()).hasSize(2).allMatch(path -> path.slots().size() == 2);
+        for (int index = 0; index < fetches.size(); index++) {
+            assertThat(paths.get(index))
+                    .map(session::followPath)
+                    .containsOnly(fetches.get(index).key().findKey());
+        }
+    }
+
+    @Test
+    void maskOpensNoOtherSlot() {
+        ManualSession session = new ManualSession(DOCUMENT.chunks());
+        openRange(session, DOCUMENT, 0, 214);
+        KeyPath path = session.fetches.getLast().key().listPaths().getFirst();
+        KeySlot slot = path.slots().getFirst();
+
+        assertThat(IntStream.range(0, KeySlot.COUNT_PER_CHUNK)
+                        .filter(index -> session.chunks.containsKey(session.followPath(
+                                KeyPath.of(path.baseKey()).append(new KeySlot(index, slot.mask()))))))
+                .containsExactly(slot.index());
+    }
+
+    @Test
+    void linkWithAnotherSizeIsMalformed() {
+        byte[] bytes = DOCUMENT.link().toBytes();
+        assertThat(FileLink.fromBytes(bytes)).isEqualTo(DOCUMENT.link());
+        bytes[bytes.length - 2] ^= 1;
+        FileLink link = FileLink.fromBytes(bytes);
+        EncodedFile file = new EncodedFile(link, link.summary().getLayout(), DOCUMENT.chunks());
+
+        assertThat(readRange(new ManualSession(file.chunks()), file, 0, 1)).isInstanceOf(ReadFailure.Malformed.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 2000", "5, 6", "100, 900", "1990, 2000"})
+    void rangeSurvivesTheLossOfOneChunkInTwenty(int fromIndex, int toIndex) {
+        ManualSession session =
+                new ManualSession(IntStream.range(0, VIDEO.chunks().size())
+                        .filter(index -> index % 20 != 5)
+                        .mapToObj(VIDEO.chunks()::get)
+                        .toList());
+
+        assertThat(readRange(session, VIDEO, fromIndex, toIndex)).isNull();
+    }
+
+    @Test
+    void documentIsRequestedWholeBesideEightPausedDownloadsWhichThenContinue() {
+        ManualSession videoSession = new ManualSession(VIDEO.chunks());
+        List<RangeReader> paused = Stream.generate(() -> openRange(videoSession, VIDEO, 0, 700))
+                .limit(8)
+                .toList();
+        assertThat(videoSession.fetches.size()).isBetween(1000, 1536 + 8 * 2);
+        videoSession.answerFetches();
+        nowNanos += Duration.ofSeconds(3).toNanos();
+
+        for (int count = 0; count < 4; count++) {
+            ManualSession session = new ManualSession(DOCUMENT.chunks());
+            openRange(session, DOCUMENT, 0, 214);
+            assertThat(session.fetches).hasSameSizeAs(DOCUMENT.chunks());
+        }
+        assertThat(consumeRange(videoSession, VIDEO, paused.getFirst(), 0)).isNull();
+    }
+
+    private RangeReader openRange(ManualSession session, EncodedFile file, long fromIndex, long toIndex) {
+        return new FileReader(session, new FileDecoder(file.link()), budget)
+                .openRange(file.layout(), fromIndex, toIndex);
+    }
+
+    private ReadFailure readRange(ManualSession session, EncodedFile file, long fromIndex, long toIndex) {
+        return consumeRange(session, file, openRange(session, file, fromIndex, toIndex), fromIndex);
+    }
+
+    /** Verifies each block, and returns the failure or null. */
+    private static ReadFailure consumeRange(
+            ManualSession session, EncodedFile file, RangeReader range, long fromIndex) {
+        FileDecoder decoder = new FileDecoder(file.link());
+        long blockIndex = fromIndex;
+        while (range.hasRemaining()) {
+            List<ReadResult<List<Supplier<Chunk>>>> results = new ArrayList<>();
+            range.read(results::add);
+            session.answerFetches();
+            assertThat(results).hasSize(1);
+            switch (results.getFirst()) {
+                case ReadResult.Failure<List<Supplier<Chunk>>>(ReadFailure cause) -> {
+                    return cause;
+                }
+                case ReadResult.Success<List<Supplier<Chunk>>>(List<Supplier<Chunk>> blocks) -> {
+                    for (Supplier<Chunk> block : blocks) {
+                        assertThat(ByteBuffer.wrap(decoder.decryptContent(blockIndex, block.get()))
+                                        .getLong())
+                                .isEqualTo(blockIndex);
+                        blockIndex++;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,142 @@
+package org.zinder.zircon.testbed.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
+import org.zinder.zircon.core.file.FileLayout;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.transfer.FileWriter;
+import org.zinder.zircon.testbed.impairment.NatKind;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.impairment.NodeConditions;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedDownload;
+import org.zinder.zircon.testbed.simulation.SimulatedFile;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** Whole files through the production reader and writer. Times are simulated. */
+class TransferTest {
+    private static final int DOCUMENT_BLOCK_COUNT = (int) SimulatedFile.DOCUMENT.getBlockCount(0);
+
+    @Test
+    void readerSendsAllRequestsOfADocumentBeforeItsFirstChunkArrives() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 100)) {
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().getFirst(), SimulatedFile.DOCUMENT_CHUNK_COUNT);
+            SimulatedNode reader = network.getNodes().getLast();
+            Set<ChunkKey> requestedKeys = new HashSet<>();
+            network.setObserver((sender, _, message) -> {
+                if (sender.equals(reader) && message instanceof Message.TunnelFrame frame) {
+                    requestedKeys.addAll(
+                            SimulatedChunk.listFetchedKeys(SimulatedCryptography.revealPlaintext(frame.sealed())));
+                }
+            });
+            List<Boolean> results = new ArrayList<>();
+
+            openDownload(reader, SimulatedFile.createDocument(keys)).readAll(results::add);
+
+            network.runFor(Duration.ofMillis(120));
+            assertThat(requestedKeys).containsExactlyInAnyOrderElementsOf(keys);
+            network.runUntil(() -> !results.isEmpty(), Networks.JOIN_TIMEOUT);
+            assertThat(results).containsExactly(true);
+        }
+    }
+
+    @Test
+    void thirtyTwoReadersOfOneDocumentOnFortyEightNodesCauseNoRefusalAndLittleWaste() {
+        try (SimulatedNetwork network = Networks.startNetwork(2, NetworkProfile.REFERENCE, 48)) {
+            List<SimulatedNode> nodes = network.getNodes();
+            SimulatedFile document = SimulatedFile.createDocument(
+                    Networks.saveChunks(network, nodes.getLast(), SimulatedFile.DOCUMENT_CHUNK_COUNT));
+            List<ChunkKey> unrelatedKeys = Networks.saveChunks(network, nodes.getLast(), 200);
+            network.runFor(Duration.ofMinutes(2));
+            AtomicInteger deliveredCount = new AtomicInteger();
+            network.setObserver((_, receiver, message) -> {
+                if (message instanceof Message.TunnelFrame frame
+                        && frame.sealed().getSizeBytes() > Chunk.SIZE_BYTES
+                        && receiver.equals(SimulatedCryptography.revealReader(frame.sealed()))) {
+                    deliveredCount.incrementAndGet();
+                }
+            });
+            List<Boolean> documentResults = new ArrayList<>();
+            List<FetchResult> chunkResults = new ArrayList<>();
+
+            nodes.subList(0, 32)
+                    .forEach(reader -> openDownload(reader, document).readAll(documentResults::add));
+            for (ChunkKey key : unrelatedKeys) {
+                nodes.get(network.getRandom().nextInt(nodes.size()))
+                        .getProtocolNode()
+                        .getSharedSession()
+                        .fetch(key, ChunkSession.Urgency.INTERACTIVE, chunkResults::add);
+                network.runFor(Duration.ofMillis(60));
+            }
+            network.runFor(Duration.ofSeconds(30));
+
+            assertThat(documentResults).hasSize(32).containsOnly(true);
+            assertThat(chunkResults).hasSize(200).allMatch(FetchResult.Found.class::isInstance);
+            assertThat(deliveredCount).hasValueLessThan((32 * DOCUMENT_BLOCK_COUNT + 200) * 115 / 100);
+        }
+    }
+
+    @Test
+    void secondVideoStartsWhileTheFirstIsBuffering() {
+        try (SimulatedNetwork network = Networks.startNetwork(3, NetworkProfile.REFERENCE, 100)) {
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().getFirst(), 499);
+            SimulatedFile video =
+                    new SimulatedFile(SimulatedFile.VIDEO, number -> keys.get(Math.floorMod(number, keys.size())));
+            SimulatedNode reader = network.getNodes().getLast();
+            openDownload(reader, video).readAll(_ -> {});
+            for (int index = 0; index < 3; index++) {
+                network.runFor(Duration.ofSeconds(4));
+                List<Boolean> results = new ArrayList<>();
+
+                openDownload(reader, video).readRange(0, 31, results::add);
+
+                network.runFor(Duration.ofSeconds(2));
+                assertThat(results).containsExactly(true);
+            }
+        }
+    }
+
+    @Test
+    void publisherAtTheLowestUploadLimitSavesFiveMegabytesWithoutSendingThemTwice() {
+        try (SimulatedNetwork network = Networks.startNetwork(4, NetworkProfile.REFERENCE, 48)) {
+            SimulatedNode publisher = network.createNode(
+                    Role.PUBLISHER, new NodeConditions(0, 0, 32_000, 1_250_000, 0.01, 1, NatKind.NONE));
+            publisher.start();
+            network.runFor(Duration.ofMinutes(1));
+            List<Chunk> chunks = Stream.<Chunk>generate(() -> SimulatedChunk.createRandom(network.getRandom()))
+                    .limit(new FileLayout(5_000_000).getChunkCount(0))
+                    .toList();
+            List<InsertResult> results = new ArrayList<>();
+
+            new FileWriter(publisher.getProtocolNode().openSession(), publisher.getReadAheadBudget(), () -> {})
+                    .finish(chunks, results::add);
+
+            network.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(30));
+            assertThat(results).containsExactly(InsertResult.SAVED);
+            assertThat(Networks.getStatus(publisher).counters().get("client_retries"))
+                    .isLessThan(chunks.size() / 4);
+        }
+    }
+
+    private static SimulatedDownload openDownload(SimulatedNode reader, SimulatedFile file) {
+        return new SimulatedDownload(reader, reader.getProtocolNode().openSession(), file);
+    }
+}
