@@ -63,6 +63,9 @@ the exit either, because no middle selects an exit of its predecessor's color.
 The first fix that came to mind was to have the subject sign the request. But the answer is not needed at all: the subject
 sees the link arrive. The tester now answers before it dials, and a reader accepts no link.
 
+That broke restarts at first. A tester that still had the crashed process's link did not dial, which the old answer had
+hidden, and three such tests took a reachable node off the ring. The tester now probes such a link, and dials after 2 s of silence.
+
 The request names the volunteer, and used to cross four or more nodes of any color. It now goes to a tester of the
 volunteer's color through one of the tester's ring neighbors of that color, at the price of one dial. An unreachable
 volunteer cannot fetch until a second round has confirmed the result. That round skips the direct dial, so the wait is

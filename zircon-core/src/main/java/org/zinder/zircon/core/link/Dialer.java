@@ -33,6 +33,9 @@ public final class Dialer {
     /** From the start of a dial to the arrival of the peer's status. */
     private static final int ROUND_TRIPS_PER_DIAL = 2;
 
+    /** Long enough that packet loss seldom lets a member have a live link replaced. */
+    private static final Duration STALE_LINK_SILENCE = Duration.ofSeconds(2);
+
     private static final long FAILURE_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
 
     private static final long NAT_MAPPING_NANOS = Duration.ofMinutes(2).toNanos();
@@ -159,6 +162,15 @@ public final class Dialer {
                 peers.addOutboundLink(link, callback);
             }
         });
+    }
+
+    /** Dials {@code address} unless a link to it answers a probe. The link may be that of a process which has crashed. */
+    public void dialBack(InetSocketAddress address) {
+        if (findResponsivePeer(address) instanceof Peer linked) {
+            linked.probeLink(STALE_LINK_SILENCE, () -> dial(address, _ -> {}));
+        } else {
+            dial(address, _ -> {});
+        }
     }
 
     public void punchHole(InetSocketAddress address) {

@@ -227,6 +227,18 @@ public final class Peer implements Neighbor, Link.Listener {
         return request;
     }
 
+    /** Runs {@code silenceListener} if the link closes, or if nothing arrives until {@code slack} after a probe's answer is due. */
+    void probeLink(Duration slack, Runnable silenceListener) {
+        long sentAtNanos = scheduler.getNanoTime();
+        Duration timeout = slack.plusNanos(getRoundTripNanos() * 5 / 4 + ACKNOWLEDGEMENT_SLACK_NANOS);
+        var _ = request(new Query.ListNeighbors(), TrafficClass.CONTROL, timeout, _ -> {
+            suspectIfSilentSince(sentAtNanos);
+            if (suspected || closed) {
+                silenceListener.run();
+            }
+        });
+    }
+
     /** Closes the link and fails its open requests. */
     public void close() {
         if (!closed) {

@@ -15,13 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
-import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.host.Transport;
-import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
-import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
@@ -333,7 +330,7 @@ public final class PeerTable {
                 && !existing.getRemoteAddress().equals(peer.getRemoteAddress())) {
             peer.setDuplicate(true);
             replaced = duplicatesById.put(id, peer);
-            closeIfSilent(existing);
+            existing.probeLink(PROBE_SLACK, existing::close);
         } else {
             replaced = volunteersById.put(id, peer);
         }
@@ -341,25 +338,6 @@ public final class PeerTable {
             replaced.close();
         }
         return peer;
-    }
-
-    private static void closeIfSilent(Peer peer) {
-        var _ = peer.requestAcknowledged(
-                new Query.ListNeighbors(),
-                TrafficClass.CONTROL,
-                PROBE_SLACK.toNanos(),
-                Link.SILENCE_TIMEOUT,
-                new ResponseListener() {
-                    @Override
-                    public void onAnswer(Answer answer, boolean accepted) {}
-
-                    @Override
-                    public void onAcknowledgementMissed() {
-                        if (peer.isSuspected()) {
-                            peer.close();
-                        }
-                    }
-                });
     }
 
     private void completeDial(Peer dialed, @Nullable Peer result) {

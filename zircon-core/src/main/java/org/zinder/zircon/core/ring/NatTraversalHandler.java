@@ -51,7 +51,7 @@ final class NatTraversalHandler {
             callback.accept(FetchResult.RETRY_LATER);
         } else {
             callback.accept(new Answer.Outcome(true));
-            dialer.dial(subject.address(), _ -> {});
+            dialer.dialBack(subject.address());
         }
     }
 }

@@ -136,7 +136,9 @@ final class ReachabilityCheck {
                 && !peers.isOnRing()
                 && ++untestedRoundCount >= MAX_UNTESTED_ROUNDS) {
             boolean untested = verifiedAddress == null;
-            setReachability(untested ? Reachability.DIRECT : Reachability.NONE, !untested);
+            setReachability(
+                    untested ? Reachability.DIRECT : Reachability.NONE,
+                    !untested && (unreachable || !host.transport().isOverloaded()));
         }
         finishInconclusiveRound();
     }
@@ -195,7 +197,7 @@ final class ReachabilityCheck {
         addressChanged = false;
         if (confirmed || !verified || !peers.isOnRing()) {
             // A node that leaves the ring has tunnels, so it cannot wait for a second round.
-            setReachability(result, result == Reachability.NONE && (repeated || unreachable || peers.isOnRing()));
+            setReachability(result, result == Reachability.NONE && (confirmed || unreachable || peers.isOnRing()));
         }
         unconfirmedResult = confirmed ? null : result;
         // A joiner cannot read until the second round ends, and a direct dial cannot succeed where a hole punch fails.

@@ -85,6 +85,7 @@ public abstract class StandaloneChunkNetwork implements ChunkNetwork {
         };
     }
 
+    @SuppressWarnings("CollectionUndefinedEquality") // pendingRequests compares by identity.
     private final class CoreSession implements ChunkSession {
         private final Set<CompletableFuture<?>> pendingRequests = Collections.newSetFromMap(new IdentityHashMap<>());
 

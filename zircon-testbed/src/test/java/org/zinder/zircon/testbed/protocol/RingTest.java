@@ -80,6 +80,19 @@ class RingTest {
         }
     }
 
+    /** Its testers still have the links of the crashed process. */
+    @Test
+    void nodeThatRestartsAtOnceReturnsToTheRing() {
+        try (SimulatedNetwork network = Networks.startNetwork(4, NetworkProfile.REFERENCE, 48)) {
+            for (SimulatedNode node : network.getNodes().subList(0, 24)) {
+                node.restart();
+                network.runFor(Duration.ofSeconds(8));
+                assertThat(getStatus(node).reachability()).as("%s", node).isEqualTo(Reachability.DIRECT);
+                network.runFor(Duration.ofSeconds(20));
+            }
+        }
+    }
+
     @Test
     void nodesThatHaveBeenConnectedRecoverWithoutSeedsOrGuards() {
         try (SimulatedNetwork network = Networks.startNetwork(5, NetworkProfile.MIXED, 150)) {
