@@ -10,7 +10,7 @@ readonly TIMEFORMAT=%R
 
 # Starts 100 nodes without path caches, unless they run. The arguments are further options of `cluster up`.
 start_cluster() {
-  [[ -v is_running ]] || "$zircon" cluster up --dir "$cluster" --nodes 100 --path-cache 0 "${cluster_options[@]}" "$@"
+  [[ -v is_running ]] || "$zircon" cluster up --dir "$cluster" --nodes "${node_count:-100}" --path-cache 0 "${cluster_options[@]}" "$@"
   is_running=true
 }
 

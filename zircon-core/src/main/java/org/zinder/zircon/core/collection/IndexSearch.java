@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.collection;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,11 +21,13 @@ import org.zinder.zircon.core.table.PageSource;
  * list that would cost more fetches than it saves.
  */
 final class IndexSearch {
-    /** A short list has at most this many leaves in a level, and is fetched whole in one round trip. */
-    private static final int MAX_SHORT_LEAF_COUNT = 4;
-
+    /** The shortest lists are fetched whole in one round trip: at most this many, with this many leaves in a level. */
     private static final int MAX_SHORT_LIST_COUNT = 4;
+
+    private static final int MAX_SHORT_LEAF_COUNT = 16;
+
     private static final int MAX_LONG_LIST_COUNT = 3;
+    private static final int LONG_READ_AHEAD_COUNT = 6;
 
     /** The postings of a prefix are not in document order, so they too must be fetched whole. */
     private static final int MAX_PREFIX_LEAF_COUNT = 24;
@@ -39,11 +42,7 @@ final class IndexSearch {
     private final SearchQuery query;
     private final int limit;
 
-    private record PostingList(SearchQuery.Term term, int leafCount) {
-        boolean isShort() {
-            return leafCount <= MAX_SHORT_LEAF_COUNT;
-        }
-    }
+    private record PostingList(SearchQuery.Term term, int leafCount) {}
 
     IndexSearch(CollectionRoot root, PageSource source, SearchQuery query, int limit) {
         this.root = root;
@@ -95,59 +94,57 @@ final class IndexSearch {
 
     /** The ascending ids of documents that may match. */
     private Cursor<Integer> findCandidates(List<PostingList> lists) throws IOException {
-        List<PostingList> shortLists = lists.stream()
-                .filter(PostingList::isShort)
-                .limit(MAX_SHORT_LIST_COUNT)
-                .toList();
+        List<PostingList> shortLists = selectShortLists(lists);
         Stream<PostingList> longLists = lists.stream()
-                .filter(list ->
-                        !list.isShort() && !(list.term().isPrefix() && list.leafCount() > MAX_PREFIX_LEAF_COUNT))
+                .skip(shortLists.size())
+                .filter(list -> !list.term().isPrefix() || list.leafCount() <= MAX_PREFIX_LEAF_COUNT)
                 .limit(MAX_LONG_LIST_COUNT);
         root.documents().prefetchReferences(source, KeyRange.ALL, MAX_DOCUMENT_INDEX_PAGE_COUNT);
         if (shortLists.isEmpty()) {
             // Without any list, the query has only prefixes so common that a scan of the documents soon finds matches.
-            Optional<Cursor<Integer>> ids = intersectLists(longLists.toList());
-            return ids.isPresent()
-                    ? ids.get()
-                    : root.documents()
-                            .scanRows(source, KeyRange.ALL, MAX_SHORT_LEAF_COUNT)
-                            .map(SearchRows::decodeDocumentId);
+            Optional<Cursor<Integer>> ids = intersectLists(longLists.toList(), LONG_READ_AHEAD_COUNT);
+            return ids.isPresent() ? ids.get() : root.documents().scanRows(source, KeyRange.ALL, LONG_READ_AHEAD_COUNT).map(SearchRows::decodeDocumentId);
         }
-        List<Integer> ids = intersectLists(shortLists).orElseThrow().readAll();
+        int[] ids = sortIds(intersectLists(shortLists, MAX_SHORT_LEAF_COUNT).orElseThrow());
+        Cursor<Integer> shortIds = Cursor.ofIterator(Arrays.stream(ids).iterator());
         // Each candidate that a long list excludes saves about one fetch.
-        return intersectLists(longLists
-                        .filter(list -> ids.size() > limit + 2L * list.leafCount())
-                        .toList())
-                .map(longIds -> intersectIds(Cursor.of(ids), longIds))
-                .orElseGet(() -> Cursor.of(ids));
+        return intersectLists(longLists.filter(list -> ids.length > limit + 2L * list.leafCount()).toList(), LONG_READ_AHEAD_COUNT)
+                .map(longIds -> intersectIds(shortIds, longIds))
+                .orElse(shortIds);
     }
 
-    private Optional<Cursor<Integer>> intersectLists(List<PostingList> lists) throws IOException {
-        root.postings()
-                .prefetchLeaves(
-                        source,
-                        lists.stream()
-                                .map(list -> list.term().getPostingRange())
-                                .toList(),
-                        MAX_SHORT_LEAF_COUNT);
+    private static List<PostingList> selectShortLists(List<PostingList> lists) {
+        List<PostingList> shortLists = new ArrayList<>();
+        int leafCount = 0;
+        for (PostingList list : lists) {
+            leafCount += list.leafCount();
+            if (leafCount <= MAX_SHORT_LEAF_COUNT && shortLists.size() < MAX_SHORT_LIST_COUNT) {
+                shortLists.add(list);
+            }
+        }
+        return shortLists;
+    }
+
+    private Optional<Cursor<Integer>> intersectLists(List<PostingList> lists, int readAheadCount) throws IOException {
+        root.postings().prefetchLeaves(source, lists.stream().map(list -> list.term().getPostingRange()).toList(), readAheadCount);
         List<Cursor<Integer>> cursors = new ArrayList<>();
         for (PostingList list : lists) {
-            cursors.add(readIds(list.term()));
+            cursors.add(readIds(list.term(), readAheadCount));
         }
         return cursors.stream().reduce(IndexSearch::intersectIds);
     }
 
-    private Cursor<Integer> readIds(SearchQuery.Term term) throws IOException {
+    private Cursor<Integer> readIds(SearchQuery.Term term, int readAheadCount) throws IOException {
         Cursor<Integer> ids = root.postings()
-                .scanRows(
-                        source, term.getPostingRange(), term.isPrefix() ? MAX_PREFIX_LEAF_COUNT : MAX_SHORT_LEAF_COUNT)
+                .scanRows(source, term.getPostingRange(), term.isPrefix() ? MAX_PREFIX_LEAF_COUNT : readAheadCount)
                 .map(SearchRows::decodeDocumentId);
-        if (!term.isPrefix()) {
-            return ids;
-        }
-        IntStream.Builder unsortedIds = IntStream.builder();
-        ids.forEach(unsortedIds::add);
-        return Cursor.ofIterator(unsortedIds.build().sorted().distinct().iterator());
+        return term.isPrefix() ? Cursor.ofIterator(Arrays.stream(sortIds(ids)).iterator()) : ids;
+    }
+
+    private static int[] sortIds(Cursor<Integer> ids) throws IOException {
+        IntStream.Builder builder = IntStream.builder();
+        ids.forEach(builder::add);
+        return builder.build().sorted().distinct().toArray();
     }
 
     private static Cursor<Integer> intersectIds(Cursor<Integer> leftIds, Cursor<Integer> rightIds) {

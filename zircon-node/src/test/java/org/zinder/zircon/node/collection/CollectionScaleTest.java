@@ -2,6 +2,7 @@ package org.zinder.zircon.node.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.zinder.zircon.node.collection.CollectionBenchmark.printPercentiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,8 +56,8 @@ class CollectionScaleTest {
             fetchCounts.add(PAGES.getFetchCount());
             rootSizes.add(edition.root().encode().length);
         }
-        reportP95("pages fetched by an edition", fetchCounts);
-        reportP95("bytes of a root", rootSizes);
+        printPercentiles("pages fetched by an edition", fetchCounts.stream());
+        printPercentiles("bytes of a root", rootSizes.stream());
     }
 
     @BeforeEach
@@ -66,7 +67,7 @@ class CollectionScaleTest {
 
     @Test
     void editionWritesASmallPartOfThePages() {
-        reportP95("pages written by an edition", WRITTEN_PAGE_COUNTS);
+        printPercentiles("pages written by an edition", WRITTEN_PAGE_COUNTS.stream());
         assertThat(Collections.max(WRITTEN_PAGE_COUNTS))
                 .isLessThan(Math.min(10_000_000 / Chunk.SIZE_BYTES, ENTRY_COUNT / 300));
     }
@@ -95,8 +96,8 @@ class CollectionScaleTest {
             roundTripCounts.add(matchRounds.getFirst());
             fetchCounts.add(PAGES.getFetchCount());
         }
-        assertThat(reportP95("pages fetched by a search", fetchCounts)).isLessThan(2_000_000 / Chunk.SIZE_BYTES);
-        assertThat(reportP95("round trips to a first match", roundTripCounts)).isEqualTo(3);
+        assertThat(printPercentiles("pages fetched by a search", fetchCounts.stream())).isLessThan(2_000_000 / Chunk.SIZE_BYTES);
+        assertThat(printPercentiles("round trips to a first match", roundTripCounts.stream())).isEqualTo(3);
     }
 
     @Test
@@ -152,13 +153,5 @@ class CollectionScaleTest {
     private static String joinFields(CollectionEntry entry) {
         return entry.getPath() + " " + entry.description().title() + " "
                 + entry.description().year();
-    }
-
-    private static int reportP95(String label, List<Integer> samples) {
-        List<Integer> sorted = samples.stream().sorted().toList();
-        int p95 = sorted.get(sorted.size() * 95 / 100);
-        System.out.println(
-                label + ": p50 " + sorted.get(sorted.size() / 2) + ", p95 " + p95 + ", maximum " + sorted.getLast());
-        return p95;
     }
 }
