@@ -8,7 +8,8 @@ readonly directory=$1
 readonly cluster=$directory/cluster
 readonly TIMEFORMAT=%R
 
-# Starts 100 nodes without path caches, unless they run. The arguments are further options of `cluster up`.
+# Starts $node_count nodes, by default 100, without path caches, unless they run.
+# The arguments are further options of `cluster up`.
 start_cluster() {
   [[ -v is_running ]] || "$zircon" cluster up --dir "$cluster" --nodes "${node_count:-100}" --path-cache 0 "${cluster_options[@]}" "$@"
   is_running=true

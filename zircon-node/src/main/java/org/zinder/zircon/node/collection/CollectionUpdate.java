@@ -74,6 +74,11 @@ public final class CollectionUpdate {
         return this;
     }
 
+    /** Whether a link with a path was added. Its entries can give readers the rest of that link's content too. */
+    public boolean hasLinkWithPath() {
+        return links.stream().anyMatch(link -> !link.target().path().isEmpty());
+    }
+
     List<PlacedSource> getSources() {
         return sources;
     }
