@@ -1,5 +1,8 @@
 package org.zinder.zircon.node.http;
 
+import org.zinder.zircon.node.transfer.Blocking;
+import java.util.concurrent.FutureTask;
+import org.zinder.zircon.node.transfer.SpeculativeRead;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.Base64;
@@ -30,7 +33,8 @@ final class CollectionEndpoints {
     /** {@code GET /v1/listings/{id}[/path]}. */
     void listChildren(Exchange exchange, String idAndPath) throws IOException {
         LinkTarget target = Resource.parseTarget(idAndPath);
-        try (Publication publication = files.open(target.link())) {
+        try (var _ = new SpeculativeRead(files, target.link(), edition -> edition.listChildren(target.path()));
+ Publication publication = files.open(target.link())) {
             sendLines(exchange, publication.listChildren(target.path()).map(ListingLine::ofItem));
         }
     }
@@ -49,11 +53,12 @@ final class CollectionEndpoints {
         String words = Objects.requireNonNullElse(exchange.getTarget().getParameter("q"), "");
         int limit = parseLimit(exchange.getTarget().getParameter("limit"));
         // The first search loads the analyzer's classes and data, which then overlaps the fetch of the root.
-        Thread.ofPlatform().daemon().start(() -> FoldingAnalyzer.INSTANCE.extractQueryTerms(words));
-        try (Publication publication = files.open(target.link())) {
-            SearchQuery query = new SearchQuery(words, EntryPaths.toPrefix(target.path()), FoldingAnalyzer.INSTANCE);
+        FutureTask<SearchQuery> query = new FutureTask<>(() -> new SearchQuery(words, EntryPaths.toPrefix(target.path()), FoldingAnalyzer.INSTANCE));
+        Thread.ofPlatform().daemon().start(query);
+        try (var _ = new SpeculativeRead(files, target.link(), edition -> edition.searchFiles(Blocking.await(query::get), Math.min(limit, SearchQuery.DEFAULT_MATCH_LIMIT), _ -> {}));
+                Publication publication = files.open(target.link())) {
             JsonLines lines = new JsonLines(exchange);
-            publication.searchFiles(query, limit, item -> {
+            publication.searchFiles(Blocking.await(query::get), limit, item -> {
                 lines.writeLine(ListingLine.ofItem(item));
                 lines.flush();
             });

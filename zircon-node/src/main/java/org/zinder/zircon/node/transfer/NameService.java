@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.transfer;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -36,6 +37,11 @@ public final class NameService {
     /** The permanent link of the newest edition if {@code link} is a name, and otherwise {@code link} itself. */
     public FileLink resolveLink(FileLink link) throws IOException {
         return link.isName() ? resolveName(link).link() : link;
+    }
+
+    /** The link of the edition that {@code name} last resolved to, which may be outdated. */
+    Optional<FileLink> findRememberedLink(FileLink name) {
+        return Optional.ofNullable(cache.findRecord(name)).map(record -> record.edition().link());
     }
 
     /** Returns an edition at least as new as every one that was acknowledged before this call. */

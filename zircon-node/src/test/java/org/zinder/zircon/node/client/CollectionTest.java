@@ -1,5 +1,10 @@
 package org.zinder.zircon.node.client;
 
+import org.zinder.zircon.node.http.ApiServer;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.collection.CollectionRoot;
+import org.zinder.zircon.core.table.Table;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
@@ -218,16 +223,7 @@ class CollectionTest extends ClientFixture {
         HealthSummary summary = client.check(new LinkTarget(link, ""), _ -> {});
         assertThat(summary.state()).isEqualTo(HealthState.INTACT);
         assertThat(summary.fileCount()).isEqualTo(3);
-        network.removeChunk(directories
-                .getLinkInfo(link)
-                .collectionRoot()
-                .entries()
-                .getLevels()
-                .getLast()
-                .references()
-                .getFirst()
-                .getAddress()
-                .chunkKey());
+        network.removeChunk(getFirstPageKey(directories.getLinkInfo(link).collectionRoot().entries()));
         assertThat(listPaths(link)).containsExactly("a.txt", "b/c.txt", "empty");
         assertThat(client.check(new LinkTarget(link, ""), _ -> {}).state()).isEqualTo(HealthState.RECOVERABLE);
         assertThat(listPaths(publisher
@@ -302,6 +298,34 @@ class CollectionTest extends ClientFixture {
         assertThat(network.getInsertedKeys()).hasSizeLessThan(100 + 4_000_000 / Chunk.SIZE_BYTES);
         assertThat(describeTree(downloadPath(link, ""))).isEqualTo(describeTree(input));
         assertThat(state).isEmptyDirectory();
+    }
+
+    @Test
+    void searchByNameOverlapsTheResolveAndStillAnswersFromTheNewestEdition() throws IOException {
+        NameKey key = NameKey.generate(new SplittableRandom(1));
+        createFiles("old.txt");
+        FileLink oldLink = publisher.publishToName(key, CollectionUpdate.replaceWith(new LocalSource(input, null))).link();
+        CollectionRoot oldRoot = directories.getLinkInfo(oldLink).collectionRoot();
+        List<ChunkKey> oldKeys = List.of(oldLink.rootKey(), getFirstPageKey(oldRoot.postings()), getFirstPageKey(oldRoot.documents()));
+        Files.move(input.resolve("old.txt"), input.resolve("new.txt"));
+        FileLink newLink = publishInput(oldLink).link();
+        try (ApiServer _ = server) {
+            // A second node publishes, so that the first still remembers the old edition.
+            startServer();
+            client.publishEdition(key, newLink);
+            CompletableFuture<Void> oldSearchEnd = new CompletableFuture<Void>().orTimeout(1, TimeUnit.MINUTES);
+            network.setFetchHandler(chunkKey -> {
+                if (chunkKey.equals(oldKeys.getLast())) {
+                    oldSearchEnd.complete(null);
+                }
+                return oldKeys.contains(chunkKey) ? network.answerFetch(chunkKey) : oldSearchEnd.thenCompose(_ -> network.answerFetch(chunkKey));
+            });
+            assertThat(searchPaths(key.getLink(), "", "txt")).containsExactly("new.txt");
+        }
+    }
+
+    private static ChunkKey getFirstPageKey(Table table) {
+        return table.getLevels().getLast().references().getFirst().getAddress().chunkKey();
     }
 
     /** The few names make files replace directories, and sort around the slash. */
