@@ -15,8 +15,8 @@ import java.util.function.Function;
  */
 public final class TableUpdate {
     /**
-     * A compaction rewrites one leaf of the receiving level for this many bytes of changes. That keeps each level at
-     * about a thirtieth of the next ({@code journal/collections.md}).
+     * A compaction rewrites one leaf of the receiving level for this many bytes of changes. A lower value makes updates
+     * larger and the upper levels smaller ({@code journal/collections.md}).
      */
     private static final int CHANGE_BYTES_PER_LEAF = 3000;
 
