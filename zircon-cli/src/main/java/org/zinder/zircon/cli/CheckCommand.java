@@ -8,8 +8,10 @@ import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.config.Units;
 import org.zinder.zircon.node.transfer.FileHealth;
+import org.zinder.zircon.node.transfer.HealthState;
 import org.zinder.zircon.node.transfer.HealthSummary;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code zircon check}. */
 @Command(
@@ -21,6 +23,9 @@ import picocli.CommandLine.Command;
 final class CheckCommand extends LinkCommand {
     private static final String ROW_FORMAT = "%-11s  %12s  %8s  %9s  %s%n";
 
+    @Option(names = "--sample", description = "Estimate the health in about a minute, from up to 500 random chunks.")
+    boolean checksSamples;
+
     private boolean headerPrinted;
 
     record Report(List<FileHealth> files, HealthSummary summary) {}
@@ -31,9 +36,15 @@ final class CheckCommand extends LinkCommand {
         List<FileHealth> files = new ArrayList<>();
         ZirconClient client = connect();
         HealthSummary summary = readPastedTarget(
-                client, target, found -> client.check(found, printsJson ? files::add : this::printFile));
+                client,
+                target,
+                found -> checksSamples
+                        ? client.checkSamples(found, files::add)
+                        : client.check(found, printsJson ? files::add : this::printFile));
         if (printsJson) {
             printJson(new Report(files, summary));
+        } else if (checksSamples) {
+            printEstimate(files, summary);
         } else {
             printSummary(summary);
         }
@@ -59,11 +70,34 @@ final class CheckCommand extends LinkCommand {
                         file.path());
     }
 
-    private void printSummary(HealthSummary summary) {
-        getOutput()
-                .printf(
-                        "%nFiles: %d. Chunks, with manifest and parity: %d.%n",
-                        summary.fileCount(), summary.chunkCount());
+    private void printEstimate(List<FileHealth> samples, HealthSummary summary) {
+        samples.stream()
+                .filter(sample -> sample.state() != HealthState.INTACT)
+                .distinct()
+                .forEach(this::printFile);
+        getOutput().printf("Chunks sampled: %d.%n", samples.size());
+        printHistogram(summary);
+        for (HealthState state : HealthState.values()) {
+            long count =
+                    samples.stream().filter(sample -> sample.state() == state).count();
+            getOutput()
+                    .printf(
+                            Locale.ROOT,
+                            "%9.1f%% %s%n",
+                            100.0 * count / samples.size(),
+                            state.name().toLowerCase(Locale.ROOT));
+        }
+        if (summary.state() == HealthState.INTACT) {
+            double maxDamagedShare = 1 - Math.pow(0.05, 1.0 / samples.size());
+            getOutput()
+                    .printf(
+                            Locale.ROOT,
+                            "With 95%% confidence, under %.1f%% of the content lacks a replica.%n",
+                            100 * maxDamagedShare);
+        }
+    }
+
+    private void printHistogram(HealthSummary summary) {
         summary.chunkCountByReplicaCount()
                 .reversed()
                 .forEach((replicaCount, chunkCount) ->
@@ -71,6 +105,14 @@ final class CheckCommand extends LinkCommand {
         if (summary.unknownChunkCount() > 0) {
             getOutput().printf("%10d could not be counted%n", summary.unknownChunkCount());
         }
+    }
+
+    private void printSummary(HealthSummary summary) {
+        getOutput()
+                .printf(
+                        "%nFiles: %d. Chunks, with manifest and parity: %d.%n",
+                        summary.fileCount(), summary.chunkCount());
+        printHistogram(summary);
         getOutput()
                 .println(
                         switch (summary.state()) {

@@ -28,9 +28,6 @@ public record CollectionReader(CollectionRoot root, PageSource source) implement
     /** How many lookups share their round trips. */
     private static final int LOOKUP_BATCH_SIZE = 4096;
 
-    /** A byte of the file at {@code path}. */
-    public record Position(String path, long fileOffset) {}
-
     @Override
     public Optional<CollectionEntry> findEntry(String path) throws IOException {
         return findRow(EntryRows.encodeEntryKey(path)).map(EntryRows::decodeEntry);
@@ -47,7 +44,12 @@ public record CollectionReader(CollectionRoot root, PageSource source) implement
                 : findRow(EntryRows.encodeDirectoryKey(prefix)).map(EntryRows::decodeTotals);
     }
 
-    /** Finds byte {@code offset} of the concatenated files below {@code prefix}, and skips subdirectories by their totals. */
+    @Override
+    public long getSizeBytes(String prefix) throws IOException {
+        return findTotals(prefix).map(DirectoryTotals::sizeBytes).orElse(0L);
+    }
+
+    @Override
     public Position locateOffset(String prefix, long offset) throws IOException {
         long remainingBytes = offset;
         Cursor<ListingItem> children = listChildren(prefix);
@@ -57,7 +59,7 @@ public record CollectionReader(CollectionRoot root, PageSource source) implement
             } else if (child.isDirectory()) {
                 children = listChildren(child.path());
             } else {
-                return new Position(child.path(), remainingBytes);
+                return new Position(findEntry(child.path()).orElseThrow().file(), remainingBytes);
             }
         }
         throw new MalformedContentException("the children of a directory are smaller than its total size");

@@ -1,8 +1,8 @@
 package org.zinder.zircon.core.collection;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -103,12 +103,20 @@ final class IndexSearch {
         if (shortLists.isEmpty()) {
             // Without any list, the query has only prefixes so common that a scan of the documents soon finds matches.
             Optional<Cursor<Integer>> ids = intersectLists(longLists.toList(), LONG_READ_AHEAD_COUNT);
-            return ids.isPresent() ? ids.get() : root.documents().scanRows(source, KeyRange.ALL, LONG_READ_AHEAD_COUNT).map(SearchRows::decodeDocumentId);
+            return ids.isPresent()
+                    ? ids.get()
+                    : root.documents()
+                            .scanRows(source, KeyRange.ALL, LONG_READ_AHEAD_COUNT)
+                            .map(SearchRows::decodeDocumentId);
         }
         int[] ids = sortIds(intersectLists(shortLists, MAX_SHORT_LEAF_COUNT).orElseThrow());
         Cursor<Integer> shortIds = Cursor.ofIterator(Arrays.stream(ids).iterator());
         // Each candidate that a long list excludes saves about one fetch.
-        return intersectLists(longLists.filter(list -> ids.length > limit + 2L * list.leafCount()).toList(), LONG_READ_AHEAD_COUNT)
+        return intersectLists(
+                        longLists
+                                .filter(list -> ids.length > limit + 2L * list.leafCount())
+                                .toList(),
+                        LONG_READ_AHEAD_COUNT)
                 .map(longIds -> intersectIds(shortIds, longIds))
                 .orElse(shortIds);
     }
@@ -126,7 +134,13 @@ final class IndexSearch {
     }
 
     private Optional<Cursor<Integer>> intersectLists(List<PostingList> lists, int readAheadCount) throws IOException {
-        root.postings().prefetchLeaves(source, lists.stream().map(list -> list.term().getPostingRange()).toList(), readAheadCount);
+        root.postings()
+                .prefetchLeaves(
+                        source,
+                        lists.stream()
+                                .map(list -> list.term().getPostingRange())
+                                .toList(),
+                        readAheadCount);
         List<Cursor<Integer>> cursors = new ArrayList<>();
         for (PostingList list : lists) {
             cursors.add(readIds(list.term(), readAheadCount));

@@ -196,8 +196,17 @@ public final class ZirconClient {
 
     /** Counts the replicas of every chunk, and reports each file to {@code onFile} in the order of their paths. */
     public HealthSummary check(LinkTarget target, Consumer<FileHealth> onFile) throws IOException {
+        return receiveCheck(encodeTarget(target), onFile);
+    }
+
+    /** As {@link #check}, for the chunks of up to 500 random bytes. Each is reported as a file of one chunk. */
+    public HealthSummary checkSamples(LinkTarget target, Consumer<FileHealth> onSample) throws IOException {
+        return receiveCheck(encodeTarget(target) + "?sample=true", onSample);
+    }
+
+    private HealthSummary receiveCheck(String targetAndQuery, Consumer<FileHealth> onFile) throws IOException {
         List<HealthSummary> summaries = new ArrayList<>();
-        createGet("/v1/checks/" + encodeTarget(target)).receiveLines(line -> {
+        createGet("/v1/checks/" + targetAndQuery).receiveLines(line -> {
             JsonNode json = JsonMapper.shared().readTree(line);
             if (json.has("summary")) {
                 summaries.add(JsonMapper.shared().treeToValue(json.path("summary"), HealthSummary.class));

@@ -1,12 +1,10 @@
 package org.zinder.zircon.node.http;
 
-import org.zinder.zircon.node.transfer.Blocking;
-import java.util.concurrent.FutureTask;
-import org.zinder.zircon.node.transfer.SpeculativeRead;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.SearchQuery;
 import org.zinder.zircon.core.file.ContentKind;
@@ -18,9 +16,11 @@ import org.zinder.zircon.core.table.Cursor;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.search.FoldingAnalyzer;
+import org.zinder.zircon.node.transfer.Blocking;
 import org.zinder.zircon.node.transfer.FileService;
 import org.zinder.zircon.node.transfer.ListingLine;
 import org.zinder.zircon.node.transfer.Publication;
+import org.zinder.zircon.node.transfer.SpeculativeRead;
 
 /** Lists and searches directories of either version, and gives a publisher what it needs to build on one. */
 final class CollectionEndpoints {
@@ -34,7 +34,7 @@ final class CollectionEndpoints {
     void listChildren(Exchange exchange, String idAndPath) throws IOException {
         LinkTarget target = Resource.parseTarget(idAndPath);
         try (var _ = new SpeculativeRead(files, target.link(), edition -> edition.listChildren(target.path()));
- Publication publication = files.open(target.link())) {
+                Publication publication = files.open(target.link())) {
             sendLines(exchange, publication.listChildren(target.path()).map(ListingLine::ofItem));
         }
     }
@@ -53,9 +53,16 @@ final class CollectionEndpoints {
         String words = Objects.requireNonNullElse(exchange.getTarget().getParameter("q"), "");
         int limit = parseLimit(exchange.getTarget().getParameter("limit"));
         // The first search loads the analyzer's classes and data, which then overlaps the fetch of the root.
-        FutureTask<SearchQuery> query = new FutureTask<>(() -> new SearchQuery(words, EntryPaths.toPrefix(target.path()), FoldingAnalyzer.INSTANCE));
+        FutureTask<SearchQuery> query = new FutureTask<>(
+                () -> new SearchQuery(words, EntryPaths.toPrefix(target.path()), FoldingAnalyzer.INSTANCE));
         Thread.ofPlatform().daemon().start(query);
-        try (var _ = new SpeculativeRead(files, target.link(), edition -> edition.searchFiles(Blocking.await(query::get), Math.min(limit, SearchQuery.DEFAULT_MATCH_LIMIT), _ -> {}));
+        try (var _ = new SpeculativeRead(
+                        files,
+                        target.link(),
+                        edition -> edition.searchFiles(
+                                Blocking.await(query::get),
+                                Math.min(limit, SearchQuery.DEFAULT_MATCH_LIMIT),
+                                _ -> {}));
                 Publication publication = files.open(target.link())) {
             JsonLines lines = new JsonLines(exchange);
             publication.searchFiles(Blocking.await(query::get), limit, item -> {

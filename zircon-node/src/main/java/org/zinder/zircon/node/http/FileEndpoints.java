@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -12,6 +13,7 @@ import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.http.server.RequestTarget;
+import org.zinder.zircon.node.transfer.FileHealth;
 import org.zinder.zircon.node.transfer.FileService;
 import org.zinder.zircon.node.transfer.HealthSummary;
 import org.zinder.zircon.node.transfer.Publication;
@@ -79,10 +81,13 @@ final class FileEndpoints {
         LinkTarget target = Resource.parseTarget(idAndPath);
         try (Publication publication = files.open(target.link())) {
             JsonLines lines = new JsonLines(exchange);
-            HealthSummary summary = publication.check(target.path(), health -> {
+            Consumer<FileHealth> onFile = health -> {
                 lines.writeLine(Map.of("file", health));
                 lines.flush();
-            });
+            };
+            HealthSummary summary = "true".equals(exchange.getTarget().getParameter("sample"))
+                    ? publication.checkSamples(target.path(), onFile)
+                    : publication.check(target.path(), onFile);
             lines.writeLine(Map.of("summary", summary));
             lines.flush();
         }

@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.CollectionEntry;
-import org.zinder.zircon.core.collection.CollectionReader;
+import org.zinder.zircon.core.collection.DirectoryReader;
 import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.file.FileLink;
@@ -47,10 +47,10 @@ final class ConcatenatedFiles extends BlockInputStream {
 
     ConcatenatedFiles(OpenCollection collection, String prefix, long offset, long length) throws IOException {
         this.collection = collection;
-        CollectionReader.Position start = collection.getReader().locateOffset(prefix, offset);
+        DirectoryReader.Position start = collection.getReader().locateOffset(prefix, offset);
         files = collection
                 .getReader()
-                .listEntries(prefix, start.path())
+                .listEntries(prefix, start.file().path())
                 .map(CollectionEntry::file)
                 .filter(file -> file.sizeBytes() > 0);
         nextFile = files.readNext();

@@ -1,9 +1,9 @@
 package org.zinder.zircon.node.transfer;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -41,7 +41,8 @@ public final class NameService {
 
     /** The link of the edition that {@code name} last resolved to, which may be outdated. */
     Optional<FileLink> findRememberedLink(FileLink name) {
-        return Optional.ofNullable(cache.findRecord(name)).map(record -> record.edition().link());
+        return Optional.ofNullable(cache.findRecord(name))
+                .map(record -> record.edition().link());
     }
 
     /** Returns an edition at least as new as every one that was acknowledged before this call. */

@@ -3,6 +3,7 @@ package org.zinder.zircon.node.transfer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.zinder.zircon.core.collection.ListingItem;
 import org.zinder.zircon.core.collection.SearchQuery;
 import org.zinder.zircon.core.file.DirectoryIndex;
 import org.zinder.zircon.core.file.EntryPaths;
+import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.table.Cursor;
 
 /** Reads a directory of version 1. It has no totals and no search index, so both take a scan of its listing. */
@@ -83,6 +85,37 @@ record PackedDirectory(SharedContent content, DirectoryIndex index) implements D
                 .filter(query::matchesItem)
                 .limit(limit)
                 .forEach(onMatch);
+    }
+
+    @Override
+    public long getSizeBytes(String prefix) throws IOException {
+        // In byte order, '0' follows the slash.
+        long endOffset =
+                prefix.isEmpty() ? content.getSizeBytes() : findOffset(prefix.substring(0, prefix.length() - 1) + '0');
+        return endOffset - findOffset(prefix);
+    }
+
+    @Override
+    public Position locateOffset(String prefix, long offset) throws IOException {
+        long contentOffset = findOffset(prefix) + offset;
+        DirectoryIndex.Page page = index.getPages().stream()
+                .filter(candidate ->
+                        index.getDataOffset() + candidate.dataStart() + candidate.dataBytes() > contentOffset)
+                .findFirst()
+                .orElseThrow();
+        FileEntry file = Objects.requireNonNull(new EntryCursor(this, "", page.firstPath(), 1)
+                .filter(entry -> entry.getEndOffset() > contentOffset)
+                .readNext());
+        return new Position(file, contentOffset - file.offset());
+    }
+
+    /** The offset of the first entry from {@code startPath} on, or the end of the content. */
+    private long findOffset(String startPath) throws IOException {
+        if (startPath.isEmpty()) {
+            return index.getDataOffset();
+        }
+        FileEntry entry = new EntryCursor(this, "", startPath, 1).readNext();
+        return entry == null ? content.getSizeBytes() : entry.offset();
     }
 
     private Cursor<ListingItem> scanItems(String prefix) {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.collection.CollectionRoot;
 import org.zinder.zircon.core.collection.Description;
+import org.zinder.zircon.core.collection.DirectoryReader;
 import org.zinder.zircon.core.collection.ListingItem;
 import org.zinder.zircon.core.collection.SearchQuery;
 import org.zinder.zircon.core.file.ContentKind;
@@ -172,6 +173,21 @@ public final class Publication implements AutoCloseable {
             }
             return check.finish();
         }
+    }
+
+    /** As {@link #check}, for the chunks of up to 500 random bytes. Each is reported as a file of one chunk. */
+    public HealthSummary checkSamples(String path, Consumer<FileHealth> onSample) throws IOException {
+        Optional<FileEntry> file = requirePath(path).map(CollectionEntry::file);
+        if (file.isPresent()) {
+            return new HealthSampler(
+                            content, file.get().sizeBytes(), offset -> new DirectoryReader.Position(file.get(), offset))
+                    .checkSamples(onSample);
+        }
+        DirectoryReader directory = content.getDirectory();
+        String prefix = EntryPaths.toPrefix(path);
+        return new HealthSampler(
+                        content, directory.getSizeBytes(prefix), offset -> directory.locateOffset(prefix, offset))
+                .checkSamples(onSample);
     }
 
     @Override

@@ -1,9 +1,10 @@
 package org.zinder.zircon.node.transfer;
 
-import org.zinder.zircon.core.file.FileLink;
 import java.io.IOException;
-import org.zinder.zircon.core.file.MalformedContentException;
 import java.util.Optional;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.MalformedContentException;
+
 /**
  * Runs a read on the remembered edition of a name while the name is being resolved, and discards its result. If that
  * edition is still the newest, the real read shares its pages, so the resolve adds no round trip.
@@ -17,7 +18,9 @@ public final class SpeculativeRead implements AutoCloseable {
 
     /** Does nothing unless {@code link} is a name with a remembered edition. */
     public SpeculativeRead(FileService files, FileLink link, Read read) {
-        thread = files.getNames().findRememberedLink(link).map(edition -> Thread.startVirtualThread(() -> runRead(files, edition, read)));
+        thread = files.getNames()
+                .findRememberedLink(link)
+                .map(edition -> Thread.startVirtualThread(() -> runRead(files, edition, read)));
     }
 
     /** Cancels the read, and releases its pages. */

@@ -1,10 +1,5 @@
 package org.zinder.zircon.node.client;
 
-import org.zinder.zircon.node.http.ApiServer;
-import org.zinder.zircon.core.model.ChunkKey;
-import org.zinder.zircon.core.collection.CollectionRoot;
-import org.zinder.zircon.core.table.Table;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
@@ -23,24 +18,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.collection.Description;
 import org.zinder.zircon.core.collection.ListingItem;
+import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.core.table.PageAddress;
+import org.zinder.zircon.core.table.Table;
 import org.zinder.zircon.node.collection.CollectionPublisher;
 import org.zinder.zircon.node.collection.CollectionUpdate;
+import org.zinder.zircon.node.http.ApiServer;
+import org.zinder.zircon.node.transfer.FileHealth;
 import org.zinder.zircon.node.transfer.HealthState;
 import org.zinder.zircon.node.transfer.HealthSummary;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
 
 /** Publishes editions through the HTTP API and reads them back. */
+@Timeout(120)
 class CollectionTest extends ClientFixture {
     /** More than the chunks of a small edition's pages and roots. */
     private static final int OVERHEAD_CHUNK_COUNT = 25;
@@ -223,7 +226,8 @@ class CollectionTest extends ClientFixture {
         HealthSummary summary = client.check(new LinkTarget(link, ""), _ -> {});
         assertThat(summary.state()).isEqualTo(HealthState.INTACT);
         assertThat(summary.fileCount()).isEqualTo(3);
-        network.removeChunk(getFirstPageKey(directories.getLinkInfo(link).collectionRoot().entries()));
+        network.removeChunk(
+                getFirstPageKey(directories.getLinkInfo(link).collectionRoot().entries()));
         assertThat(listPaths(link)).containsExactly("a.txt", "b/c.txt", "empty");
         assertThat(client.check(new LinkTarget(link, ""), _ -> {}).state()).isEqualTo(HealthState.RECOVERABLE);
         assertThat(listPaths(publisher
@@ -304,21 +308,25 @@ class CollectionTest extends ClientFixture {
     void searchByNameOverlapsTheResolveAndStillAnswersFromTheNewestEdition() throws IOException {
         NameKey key = NameKey.generate(new SplittableRandom(1));
         createFiles("old.txt");
-        FileLink oldLink = publisher.publishToName(key, CollectionUpdate.replaceWith(new LocalSource(input, null))).link();
-        CollectionRoot oldRoot = directories.getLinkInfo(oldLink).collectionRoot();
-        List<ChunkKey> oldKeys = List.of(oldLink.rootKey(), getFirstPageKey(oldRoot.postings()), getFirstPageKey(oldRoot.documents()));
+        FileLink oldLink = publishInput(null).link();
+        List<ChunkKey> oldKeys = network.getInsertedKeys();
+        ChunkKey oldDocumentKey = getFirstPageKey(
+                directories.getLinkInfo(oldLink).collectionRoot().documents());
+        client.publishEdition(key, oldLink);
         Files.move(input.resolve("old.txt"), input.resolve("new.txt"));
         FileLink newLink = publishInput(oldLink).link();
         try (ApiServer _ = server) {
             // A second node publishes, so that the first still remembers the old edition.
             startServer();
             client.publishEdition(key, newLink);
-            CompletableFuture<Void> oldSearchEnd = new CompletableFuture<Void>().orTimeout(1, TimeUnit.MINUTES);
+            CompletableFuture<Void> oldSearchEnd = new CompletableFuture<>();
             network.setFetchHandler(chunkKey -> {
-                if (chunkKey.equals(oldKeys.getLast())) {
+                if (chunkKey.equals(oldDocumentKey)) {
                     oldSearchEnd.complete(null);
                 }
-                return oldKeys.contains(chunkKey) ? network.answerFetch(chunkKey) : oldSearchEnd.thenCompose(_ -> network.answerFetch(chunkKey));
+                return oldKeys.contains(chunkKey)
+                        ? network.answerFetch(chunkKey)
+                        : oldSearchEnd.thenCompose(_ -> network.answerFetch(chunkKey));
             });
             assertThat(searchPaths(key.getLink(), "", "txt")).containsExactly("new.txt");
         }
@@ -326,6 +334,46 @@ class CollectionTest extends ClientFixture {
 
     private static ChunkKey getFirstPageKey(Table table) {
         return table.getLevels().getLast().references().getFirst().getAddress().chunkKey();
+    }
+
+    /** The chance that 180 samples miss a third of the content, or are over 60% from it, is below 1 in 10^12. */
+    @Test
+    void samplesEstimateTheShareOfLostContent() throws IOException {
+        LinkTarget lost = uploadPath(Files.write(input.resolve("lost.bin"), createContent(2_000_000)));
+        List<ChunkKey> lostKeys = network.getInsertedKeys();
+        LinkTarget intact = uploadPath(Files.write(input.resolve("intact.bin"), createContent(4_000_000)));
+        FileLink link = publisher
+                .publishEdition(
+                        null, new CollectionUpdate().addLink("a/", intact).addLink("b/c/", lost))
+                .link();
+        lostKeys.forEach(network::removeChunk);
+        List<FileHealth> samples = new ArrayList<>();
+        HealthSummary summary = client.checkSamples(new LinkTarget(link, ""), samples::add);
+        assertThat(summary.state()).isEqualTo(HealthState.LOST);
+        assertThat(samples)
+                .hasSize(184)
+                .allMatch(sample -> sample.state()
+                        == (sample.path().equals("b/c/lost.bin") ? HealthState.LOST : HealthState.INTACT));
+        assertThat(summary.chunkCountByReplicaCount().get(0)).isBetween(1L, 110L);
+        assertThat(client.checkSamples(new LinkTarget(link, "a"), _ -> {}).state())
+                .isEqualTo(HealthState.INTACT);
+    }
+
+    @Test
+    void samplesOfAPackedDirectoryStayInsideTheirPath() throws IOException {
+        createFiles("a/1.txt", "b/2.txt", "c/3.txt");
+        Files.write(input.resolve("b/big.bin"), createContent(300_000));
+        FileLink link = uploadPath(input).link();
+        byte[] firstBlock = client.open(new LinkTarget(link, ""), 0, ChunkCipher.BLOCK_BYTES)
+                .body()
+                .readAllBytes();
+        network.removeChunk(PageAddress.ofBlock(link, 0, firstBlock).chunkKey());
+        List<String> samples = new ArrayList<>();
+        for (String path : List.of("a", "b/2.txt", "c")) {
+            client.checkSamples(
+                    new LinkTarget(link, path), sample -> samples.add(sample.path() + " " + sample.state()));
+        }
+        assertThat(samples).containsExactly("a/1.txt RECOVERABLE", "b/2.txt RECOVERABLE", "c/3.txt INTACT");
     }
 
     /** The few names make files replace directories, and sort around the slash. */

@@ -1,35 +1,36 @@
 package org.zinder.zircon.node.collection;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.ArrayList;
 import java.io.BufferedWriter;
-import java.util.concurrent.Callable;
-import org.zinder.zircon.core.model.Chunk;
-import org.zinder.zircon.core.collection.CollectionEntry;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import org.zinder.zircon.node.config.DataDirectory;
-import org.zinder.zircon.core.collection.Description;
-import org.zinder.zircon.node.client.DirectoryClient;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.zinder.zircon.core.file.FileLink;
-import java.nio.file.Files;
-import java.util.concurrent.Future;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import org.zinder.zircon.core.file.LinkTarget;
-import java.util.List;
-import org.zinder.zircon.core.collection.ListingItem;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
-import org.zinder.zircon.core.collection.SearchQuery;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.zinder.zircon.node.transfer.TransferException;
+import org.zinder.zircon.core.collection.CollectionEntry;
+import org.zinder.zircon.core.collection.Description;
+import org.zinder.zircon.core.collection.ListingItem;
+import org.zinder.zircon.core.collection.SearchQuery;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.node.client.DirectoryClient;
 import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.transfer.TransferException;
+
 /**
  * The steps of {@code bin/benchmark-collection} that need the synthetic catalog. The arguments are a step, the number
  * of entries, and the step's own.
@@ -66,14 +67,16 @@ public final class CollectionBenchmark {
 
     /** The entries share the content of {@code links}. */
     private void writeCatalog(Path file, List<String> links) throws IOException {
-        Stream<String> rows = IntStream.range(0, entryCount).mapToObj(index -> formatRow(catalog.createEntries(1).getFirst(), links.get(index % links.size())));
+        Stream<String> rows = IntStream.range(0, entryCount)
+                .mapToObj(index -> formatRow(catalog.createEntries(1).getFirst(), links.get(index % links.size())));
         writeRows(file, rows);
     }
 
     /** Writes new files for random directories of the collection to {@code files}, and their {@code catalog.csv}. */
     private void writeFiles(Path directory) throws IOException {
         SplittableRandom random = new SplittableRandom();
-        List<CollectionEntry> entries = new SyntheticCatalog(random.nextLong(), entryCount).createEntries(ADDED_FILE_COUNT);
+        List<CollectionEntry> entries =
+                new SyntheticCatalog(random.nextLong(), entryCount).createEntries(ADDED_FILE_COUNT);
         for (CollectionEntry entry : entries) {
             Path file = directory.resolve("files").resolve(entry.getPath());
             byte[] content = new byte[ADDED_FILE_BYTES];
@@ -87,7 +90,11 @@ public final class CollectionBenchmark {
     private void measureReads(FileLink link, List<String> dataDirectories) throws Exception {
         SplittableRandom random = new SplittableRandom();
         SyntheticCatalog choices = new SyntheticCatalog(random.nextLong(), entryCount);
-        Set<Integer> indices = random.ints(0, entryCount).distinct().limit(SAMPLE_COUNT).boxed().collect(Collectors.toSet());
+        Set<Integer> indices = random.ints(0, entryCount)
+                .distinct()
+                .limit(SAMPLE_COUNT)
+                .boxed()
+                .collect(Collectors.toSet());
         List<Request> listings = new ArrayList<>();
         List<Request> searches = new ArrayList<>();
         for (int index = 0; index < entryCount; index++) {
@@ -96,7 +103,8 @@ public final class CollectionBenchmark {
                 LinkTarget directory = new LinkTarget(link, choices.chooseDirectory(entry));
                 String words = choices.createQuery(entry);
                 listings.add((client, onItem) -> client.listChildren(directory, onItem));
-                searches.add((client, onItem) -> client.searchFiles(new LinkTarget(link, ""), words, SearchQuery.DEFAULT_MATCH_LIMIT, onItem));
+                searches.add((client, onItem) ->
+                        client.searchFiles(new LinkTarget(link, ""), words, SearchQuery.DEFAULT_MATCH_LIMIT, onItem));
             }
         }
         measureRequests("listing", listings, dataDirectories);
@@ -104,11 +112,13 @@ public final class CollectionBenchmark {
     }
 
     /** Each node serves one request at a time, so no request finds pages that another has fetched. */
-    private static void measureRequests(String label, List<Request> requests, List<String> dataDirectories) throws Exception {
+    private static void measureRequests(String label, List<Request> requests, List<String> dataDirectories)
+            throws Exception {
         Queue<Request> queue = new ConcurrentLinkedQueue<>(requests);
         List<Callable<List<Sample>>> readers = new ArrayList<>();
         for (String directory : dataDirectories) {
-            ZirconClient client = new ZirconClient(new DataDirectory(Path.of(directory)).findEndpoint().orElseThrow());
+            ZirconClient client = new ZirconClient(
+                    new DataDirectory(Path.of(directory)).findEndpoint().orElseThrow());
             readers.add(() -> {
                 List<Sample> samples = new ArrayList<>();
                 for (Request request; (request = queue.poll()) != null; ) {
@@ -134,7 +144,8 @@ public final class CollectionBenchmark {
         long startNanos = System.nanoTime();
         List<Long> itemMillis = new ArrayList<>();
         try {
-            request.send(new DirectoryClient(client), _ -> itemMillis.add((System.nanoTime() - startNanos) / 1_000_000));
+            request.send(
+                    new DirectoryClient(client), _ -> itemMillis.add((System.nanoTime() - startNanos) / 1_000_000));
         } catch (TransferException failure) {
             itemMillis.clear();
         }
@@ -152,7 +163,8 @@ public final class CollectionBenchmark {
     static long printPercentiles(String label, Stream<? extends Number> samples) {
         List<Long> sorted = samples.map(Number::longValue).sorted().toList();
         long p95 = sorted.get(sorted.size() * 95 / 100);
-        System.out.println(label + ": p50 " + sorted.get(sorted.size() / 2) + ", p95 " + p95 + ", maximum " + sorted.getLast());
+        System.out.println(
+                label + ": p50 " + sorted.get(sorted.size() / 2) + ", p95 " + p95 + ", maximum " + sorted.getLast());
         return p95;
     }
 
@@ -167,6 +179,13 @@ public final class CollectionBenchmark {
 
     private static String formatRow(CollectionEntry entry, String link) {
         Description description = entry.description();
-        return String.join(",", entry.getPath(), description.title(), description.author(), description.year(), description.language(), link);
+        return String.join(
+                ",",
+                entry.getPath(),
+                description.title(),
+                description.author(),
+                description.year(),
+                description.language(),
+                link);
     }
 }

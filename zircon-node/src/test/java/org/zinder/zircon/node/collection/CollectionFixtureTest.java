@@ -2,8 +2,17 @@ package org.zinder.zircon.node.collection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.collection.CollectionReader;
 import org.zinder.zircon.core.collection.CollectionRoot;
@@ -11,24 +20,17 @@ import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.collection.Description;
 import org.zinder.zircon.core.collection.DirectoryTotals;
 import org.zinder.zircon.core.collection.EditionComparison;
+import org.zinder.zircon.core.collection.ListingItem;
+import org.zinder.zircon.core.collection.SearchQuery;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.file.FileLink;
-import org.zinder.zircon.node.fuzz.Fixtures;
-import org.zinder.zircon.node.search.FoldingAnalyzer;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.zinder.zircon.core.collection.ListingItem;
-import java.util.Map;
+import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.core.table.Page;
 import org.zinder.zircon.core.table.PageAddress;
 import org.zinder.zircon.core.table.PageSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.zinder.zircon.core.collection.SearchQuery;
-import org.zinder.zircon.core.model.Sha256;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.node.fuzz.Fixtures;
+import org.zinder.zircon.node.search.FoldingAnalyzer;
+
 /**
  * The fixture is the second edition of a collection, with index pages, an upper level and a tombstone. Its first line is
  * the root, and each other line the chunk key and the block of a page.
@@ -36,10 +38,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CollectionFixtureTest implements PageSource {
     private static final FileLink SOURCE = FileLink.fromBytes(HexFormat.of().parseHex("01" + "ab".repeat(64)));
     private static final ContentHash HASH = new ContentHash(Sha256.computeDigest(new byte[1]));
-    private static final CollectionEntry BOOK = new CollectionEntry(new FileEntry("книги/Łódź.pdf", 5, 700, SOURCE), HASH, new Description("红楼梦 الكتاب", "Ƙasar", "1901", "pl"));
+    private static final CollectionEntry BOOK = new CollectionEntry(
+            new FileEntry("книги/Łódź.pdf", 5, 700, SOURCE),
+            HASH,
+            new Description("红楼梦 الكتاب", "Ƙasar", "1901", "pl"));
 
-    private final List<String> lines = new String(Fixtures.readResource("fixtures/collection-v2.txt"), UTF_8).lines().toList();
-    private final CollectionReader edition = new CollectionReader(CollectionRoot.decode(Base64.getDecoder().decode(lines.getFirst())), this);
+    private final List<String> lines = new String(Fixtures.readResource("fixtures/collection-v2.txt"), UTF_8)
+            .lines()
+            .toList();
+    private final CollectionReader edition =
+            new CollectionReader(CollectionRoot.decode(Base64.getDecoder().decode(lines.getFirst())), this);
 
     @Override
     public void prefetchPage(PageAddress address) {}
@@ -47,7 +55,12 @@ class CollectionFixtureTest implements PageSource {
     @Override
     public Page getPage(PageAddress address) {
         String prefix = address.chunkKey().toHex() + " ";
-        return new Page(Base64.getDecoder().decode(lines.stream().filter(line -> line.startsWith(prefix)).findFirst().orElseThrow().substring(prefix.length())));
+        return new Page(Base64.getDecoder()
+                .decode(lines.stream()
+                        .filter(line -> line.startsWith(prefix))
+                        .findFirst()
+                        .orElseThrow()
+                        .substring(prefix.length())));
     }
 
     @Test
@@ -68,7 +81,9 @@ class CollectionFixtureTest implements PageSource {
     @Test
     void storedHashesAndDigestsServeTheNextEdition() throws IOException {
         assertThat(edition.findContents(List.of(HASH))).isEqualTo(Map.of(HASH, BOOK));
-        assertThat(EditionComparison.findCandidatePaths(edition, listExpectedEntries())).contains("filler/1999").hasSizeLessThan(100);
+        assertThat(EditionComparison.findCandidatePaths(edition, listExpectedEntries()))
+                .contains("filler/1999")
+                .hasSizeLessThan(100);
     }
 
     /** Long, repetitive descriptions fill many pages with few stored bytes. */
@@ -76,7 +91,9 @@ class CollectionFixtureTest implements PageSource {
         String text = "x".repeat(2000);
         List<CollectionEntry> entries = new ArrayList<>();
         entries.add(new CollectionEntry(new FileEntry("empty/", 0, 0), null, Description.NONE));
-        IntStream.range(1000, 1999).forEach(index -> entries.add(new CollectionEntry(new FileEntry("filler/" + index, 0, 0), null, new Description(text, text, text, text))));
+        IntStream.range(1000, 1999)
+                .forEach(index -> entries.add(new CollectionEntry(
+                        new FileEntry("filler/" + index, 0, 0), null, new Description(text, text, text, text))));
         entries.add(BOOK);
         return entries;
     }

@@ -1,8 +1,8 @@
 package org.zinder.zircon.node.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.zinder.zircon.node.collection.CollectionBenchmark.printPercentiles;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,8 +96,10 @@ class CollectionScaleTest {
             roundTripCounts.add(matchRounds.getFirst());
             fetchCounts.add(PAGES.getFetchCount());
         }
-        assertThat(printPercentiles("pages fetched by a search", fetchCounts.stream())).isLessThan(2_000_000 / Chunk.SIZE_BYTES);
-        assertThat(printPercentiles("round trips to a first match", roundTripCounts.stream())).isEqualTo(3);
+        assertThat(printPercentiles("pages fetched by a search", fetchCounts.stream()))
+                .isLessThan(2_000_000 / Chunk.SIZE_BYTES);
+        assertThat(printPercentiles("round trips to a first match", roundTripCounts.stream()))
+                .isEqualTo(3);
     }
 
     @Test

@@ -98,7 +98,7 @@ class CollectionFuzzTest implements FuzzTarget {
             reader.searchFiles(new SearchQuery(words, "", FoldingAnalyzer.INSTANCE), 10, items::add);
         }
         assertThat(items).extracting(ListingItem::path).allMatch(EntryPaths::isValid);
-        assertThat(reader.findEntry(reader.locateOffset("", 0).path())).isPresent();
+        assertThat(reader.locateOffset("", 0).file().sizeBytes()).isPositive();
     }
 
     private static byte[] prependByte(int value, byte[] bytes) {
