@@ -37,6 +37,13 @@ final class ClusterUpCommand implements Callable<Integer> {
     String storage = Units.formatBytes(ClusterSettings.DEFAULT_STORAGE_BYTES);
 
     @Option(
+            names = "--max-storage",
+            paramLabel = "SIZE",
+            description = "Give each node a random quota between --storage and SIZE.")
+    @Nullable
+    String maxStorage;
+
+    @Option(
             names = "--path-cache",
             paramLabel = "SIZE",
             description = "Path cache of each node; with 0 every read is cold. Default: ${DEFAULT-VALUE}.")
@@ -102,6 +109,7 @@ final class ClusterUpCommand implements Callable<Integer> {
                         nodeOptions.nodesPerProcess,
                         nodeOptions.profile,
                         Units.parseBytes(storage),
+                        maxStorage == null ? null : Units.parseBytes(maxStorage),
                         Units.parseBytes(pathCache),
                         uploadLimit == null ? NodeConfig.NO_UPLOAD_LIMIT : Units.parseRate(uploadLimit),
                         joinsPerSecond,

@@ -58,8 +58,12 @@ public record BenchReport(
 
     public record Phase(String name, List<Latencies> latencies) {}
 
-    /** {@code cores} and {@code residentBytes} are sums over the node processes of all hosts. */
-    public record Interval(long startSeconds, List<Latencies> latencies, double cores, long residentBytes) {}
+    /**
+     * {@code cores} and {@code residentBytes} are sums over the node processes of all hosts.
+     *
+     * @param medianHostCpuPercent the CPU use of the median machine, all processes included; null if not measured
+     */
+    public record Interval(long startSeconds, List<Latencies> latencies, double cores, long residentBytes, @Nullable Long medianHostCpuPercent) {}
 
     /** {@code cpuMillisPerFetch} excludes the idle cost, and counts each 32 KiB of a file as one fetch. */
     public record Cost(

@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.bench;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -59,8 +60,12 @@ sealed interface HistoryEntry {
     /** A condition that limits the meaning of the figures. */
     record Warning(String description) implements HistoryEntry {}
 
-    /** The node processes of one host over the 10 s before {@code epochMillis}. */
-    record Usage(long epochMillis, int nodeCount, double cores, long residentBytes, long maxProcessResidentBytes)
+    /**
+     * The node processes of one host over the 10 s before {@code epochMillis}.
+     *
+     * @param hostBusyShare the CPU use of the whole machine, from 0 to 1; null if it was not measured
+     */
+    record Usage(long epochMillis, int nodeCount, double cores, long residentBytes, long maxProcessResidentBytes, @Nullable Double hostBusyShare)
             implements HistoryEntry {}
 
     /** The CPU time of one host's node processes over a run, and the chunks of content that its clients received. */

@@ -175,7 +175,8 @@ final class LoadRun {
                         reading.nodeCount(),
                         reading.computeCoresSince(previous),
                         reading.residentBytes().getSum(),
-                        Math.max(0, reading.residentBytes().getMax())));
+                        Math.max(0, reading.residentBytes().getMax()),
+ reading.hostCpuTime().computeBusyShareSince(previous.hostCpuTime())));
             }
             previous = reading;
             if (!ended) {

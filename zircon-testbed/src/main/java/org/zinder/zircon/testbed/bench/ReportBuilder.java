@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.bench;
 
+import java.util.stream.DoubleStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -164,7 +165,8 @@ final class ReportBuilder {
                     index * intervalMillis / 1000,
                     table.summarizeRows(),
                     sumHostMeans(samples, Usage::cores),
-                    Math.round(sumHostMeans(samples, usage -> (double) usage.residentBytes()))));
+                    Math.round(sumHostMeans(samples, usage -> (double) usage.residentBytes())),
+ findMedianHostCpuPercent(samples)));
         });
         return series;
     }
@@ -197,10 +199,23 @@ final class ReportBuilder {
     }
 
     private static <T> double sumHostMeans(List<OnHost<T>> samples, ToDoubleFunction<T> measure) {
+        return listHostMeans(samples, measure).sum();
+    }
+
+    private static @Nullable Long findMedianHostCpuPercent(List<OnHost<Usage>> samples) {
+        double[] shares = listHostMeans(
+                        samples.stream().filter(sample -> sample.entry().hostBusyShare() != null).toList(),
+                        usage -> Objects.requireNonNull(usage.hostBusyShare()))
+                .sorted()
+                .toArray();
+        return shares.length == 0 ? null : Long.valueOf(Math.round(100 * shares[shares.length / 2]));
+    }
+
+    private static <T> DoubleStream listHostMeans(List<OnHost<T>> samples, ToDoubleFunction<T> measure) {
         Map<Integer, Double> meansByHost = samples.stream()
                 .collect(Collectors.groupingBy(
                         OnHost::hostIndex,
                         Collectors.averagingDouble(sample -> measure.applyAsDouble(sample.entry()))));
-        return meansByHost.values().stream().mapToDouble(Double::doubleValue).sum();
+        return meansByHost.values().stream().mapToDouble(Double::doubleValue);
     }
 }

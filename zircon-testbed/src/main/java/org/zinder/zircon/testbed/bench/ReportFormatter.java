@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.bench;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -49,12 +50,12 @@ record ReportFormatter(BenchReport report) {
     private void addSeries(List<String> lines) {
         lines.add("");
         lines.add(formatRow("Chunk fetches from", "count", "refused", "failed", "p50", "p95", "p99", "max", "in 5 s")
-                + "   cores");
+                + "   cores  CPU %");
         for (BenchReport.Interval interval : report.series()) {
             interval.latencies().stream()
                     .filter(row -> row.kind().equals(LatencyTable.ALL_CHUNKS))
                     .forEach(row -> lines.add(formatLatencies("  " + interval.startSeconds() + " s", row)
-                            + String.format(Locale.ROOT, "%8.1f", interval.cores())));
+                            + String.format(Locale.ROOT, "%8.1f%7s", interval.cores(), Objects.toString(interval.medianHostCpuPercent(), "-"))));
         }
     }
 

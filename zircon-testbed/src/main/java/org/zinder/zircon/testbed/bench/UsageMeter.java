@@ -17,7 +17,7 @@ record UsageMeter(Cluster cluster, Map<NodeProcess, Duration> cpuTimes) {
     private static final long BYTES_PER_KIBIBYTE = 1024;
 
     /** {@code cpuTime} includes processes that have ended, up to their last reading. */
-    record Reading(long nanoTime, Duration cpuTime, int nodeCount, LongSummaryStatistics residentBytes) {
+    record Reading(long nanoTime, Duration cpuTime, int nodeCount, LongSummaryStatistics residentBytes, HostCpuTime hostCpuTime) {
         double computeCoresSince(Reading earlier) {
             return (double) cpuTime.minus(earlier.cpuTime).toNanos() / Math.max(1, nanoTime - earlier.nanoTime);
         }
@@ -40,7 +40,8 @@ record UsageMeter(Cluster cluster, Map<NodeProcess, Duration> cpuTimes) {
                 System.nanoTime(),
                 cpuTimes.values().stream().reduce(Duration.ZERO, Duration::plus),
                 state.findRunningNodes().size(),
-                residentBytes);
+                residentBytes,
+ HostCpuTime.read());
     }
 
     /** Returns 0 without {@code /proc}, and for a process that has just ended. */

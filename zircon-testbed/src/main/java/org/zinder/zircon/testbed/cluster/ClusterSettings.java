@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.cluster;
 
+import java.util.SplittableRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.NodeSettings;
@@ -10,6 +11,7 @@ import org.zinder.zircon.testbed.impairment.NetworkProfile;
  * The options of {@code cluster up}, which also apply to nodes that are added or restarted later.
  *
  * @param storageBytes the disk quota of each node
+ * @param maxStorageBytes if not null, quotas are uniform between {@code storageBytes} and this value
  * @param uploadBytesPerSecond the upload limit of each node, or {@link NodeConfig#NO_UPLOAD_LIMIT}
  * @param joinsPerSecond the rate at which a command starts nodes
  * @param jvmOptions added to the options of each node process
@@ -20,6 +22,7 @@ public record ClusterSettings(
         int nodesPerProcess,
         NetworkProfile profile,
         long storageBytes,
+        @Nullable Long maxStorageBytes,
         long pathCacheBytes,
         long uploadBytesPerSecond,
         double joinsPerSecond,
@@ -57,7 +60,18 @@ public record ClusterSettings(
         if (Math.max(pathCacheBytes, uploadBytesPerSecond) > Integer.MAX_VALUE) {
             throw new IllegalArgumentException("--path-cache must be at most 2GB, and --upload-limit at most 2GB/s");
         }
+        if (maxStorageBytes != null && maxStorageBytes <= storageBytes) {
+            throw new IllegalArgumentException(
+                    "--max-storage must exceed --storage of " + storageBytes + " bytes, got " + maxStorageBytes);
+        }
         jvmOptions = List.copyOf(jvmOptions);
+    }
+
+    /** The quota follows from the address, so a node keeps it across restarts. */
+    long getQuotaBytes(String listenAddress) {
+        return maxStorageBytes == null
+                ? storageBytes
+                : new SplittableRandom(listenAddress.hashCode()).nextLong(storageBytes, maxStorageBytes);
     }
 
     /** A private network on loopback, with the default of every other option. */
@@ -67,6 +81,7 @@ public record ClusterSettings(
                 nodesPerProcess,
                 profile,
                 DEFAULT_STORAGE_BYTES,
+                null,
                 NodeSettings.DEFAULT_PATH_CACHE_BYTES,
                 NodeConfig.NO_UPLOAD_LIMIT,
                 DEFAULT_JOINS_PER_SECOND,
@@ -80,6 +95,7 @@ public record ClusterSettings(
                 nodesPerProcess,
                 profile,
                 storageBytes,
+                maxStorageBytes,
                 pathCacheBytes,
                 uploadBytesPerSecond,
                 joinsPerSecond,

@@ -1,5 +1,7 @@
 package org.zinder.zircon.testbed.cluster;
 
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.ChannelHandler;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
@@ -20,13 +22,15 @@ import org.zinder.zircon.testbed.impairment.NodeConditions;
 public final class EmulatedNetwork {
     private final NetworkProfile profile;
     private final Set<InetSocketAddress> seeds;
-    private final boolean spansHosts;
+    private final ClusterSettings.@Nullable Host host;
+    private final PortRange ephemeralPorts;
     private volatile Set<InetSocketAddress> nodeAddresses;
     private volatile Set<InetSocketAddress> cutOffAddresses = Set.of();
 
-    public EmulatedNetwork(ClusterState state) {
+    public EmulatedNetwork(ClusterState state) throws IOException {
         profile = state.settings().profile();
-        spansHosts = state.settings().host() != null;
+        host = state.settings().host();
+        ephemeralPorts = PortRange.readEphemeralRange();
         nodeAddresses = listAddresses(state, _ -> true);
         seeds = state.seeds().stream().map(Addresses::parse).collect(Collectors.toUnmodifiableSet());
     }
@@ -43,9 +47,11 @@ public final class EmulatedNetwork {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    /** A host knows its own nodes only, so a cluster on several hosts has no external peers. */
+    /** A host knows its own nodes only, so on several hosts an ephemeral port identifies an external peer. */
     private Optional<NodeConditions> findExternalConditions(InetSocketAddress address) {
-        return spansHosts || nodeAddresses.contains(address) ? Optional.empty() : Optional.of(getConditions(address));
+        boolean isExternal = host == null
+                || (ephemeralPorts.containsPort(address.getPort()) && !ephemeralPorts.containsPort(host.firstPort()));
+        return isExternal && !nodeAddresses.contains(address) ? Optional.of(getConditions(address)) : Optional.empty();
     }
 
     NodeConditions getConditions(InetSocketAddress address) {

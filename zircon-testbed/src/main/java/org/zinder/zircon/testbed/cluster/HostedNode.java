@@ -26,7 +26,7 @@ record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
                 null,
                 bindAddress,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), address.getPort()),
-                settings.storageBytes(),
+                settings.getQuotaBytes(entry.listenAddress()),
                 Math.toIntExact(settings.uploadBytesPerSecond()),
                 Math.toIntExact(settings.pathCacheBytes()),
                 false,

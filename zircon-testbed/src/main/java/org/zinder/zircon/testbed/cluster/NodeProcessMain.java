@@ -43,7 +43,7 @@ public final class NodeProcessMain {
     private ClusterState state;
     private List<ClusterNode> assignedNodes = List.of();
 
-    private NodeProcessMain(ClusterDirectory directory, String processId, ClusterState state) {
+    private NodeProcessMain(ClusterDirectory directory, String processId, ClusterState state) throws IOException {
         this.directory = directory;
         this.processId = processId;
         this.state = state;

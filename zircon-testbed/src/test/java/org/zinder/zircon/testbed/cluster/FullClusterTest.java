@@ -28,6 +28,7 @@ class FullClusterTest {
                 NODE_COUNT,
                 NetworkProfile.LOOPBACK,
                 5_000_000,
+                null,
                 0,
                 NodeConfig.NO_UPLOAD_LIMIT,
                 ClusterSettings.DEFAULT_JOINS_PER_SECOND,
