@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.testbed.cluster.Churn;
+import org.zinder.zircon.testbed.load.ChurnModel;
 import picocli.CommandLine.Option;
 
 /** The options that {@code cluster churn} and {@code bench} share. */
@@ -12,13 +13,14 @@ final class ChurnOptions {
             names = "--churn",
             paramLabel = "MODEL",
             description = "Crash random nodes. returning: 90%% come back with their disk. permanent: all are replaced.")
-    Churn.@Nullable Model model;
+    @Nullable
+    ChurnModel model;
 
     @Option(
             names = "--churn-rate",
             paramLabel = "PERCENT",
             description = "Share of the nodes that crash each hour. Default: ${DEFAULT-VALUE}.")
-    double percentPerHour = Churn.DEFAULT_PERCENT_PER_HOUR;
+    double percentPerHour = ChurnModel.DEPARTURE_PERCENT_PER_HOUR;
 
     @Option(
             names = "--downtime",
@@ -31,7 +33,7 @@ final class ChurnOptions {
         return Optional.ofNullable(model).map(this::createChurn);
     }
 
-    Churn createChurn(Churn.Model churnModel) {
+    Churn createChurn(ChurnModel churnModel) {
         return new Churn(churnModel, percentPerHour, meanDowntime);
     }
 }

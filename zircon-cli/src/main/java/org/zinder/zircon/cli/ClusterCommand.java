@@ -6,9 +6,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.zinder.zircon.testbed.cluster.Churn;
 import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterSummary;
+import org.zinder.zircon.testbed.load.ChurnModel;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -98,7 +98,7 @@ final class ClusterCommand {
                     Duration duration)
             throws IOException, InterruptedException {
         churn.findChurn()
-                .orElseGet(() -> churn.createChurn(Churn.Model.RETURNING))
+                .orElseGet(() -> churn.createChurn(ChurnModel.RETURNING))
                 .runUntil(
                         Instant.now().plus(duration),
                         cluster.openCluster(),

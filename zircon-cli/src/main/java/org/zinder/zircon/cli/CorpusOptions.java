@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.config.Units;
 import org.zinder.zircon.testbed.bench.CorpusPlan;
-import org.zinder.zircon.testbed.bench.RequestKind;
+import org.zinder.zircon.testbed.load.RequestKind;
 import picocli.CommandLine.Option;
 
 /** What a benchmark preloads. Counts are for one host. */
@@ -58,12 +58,12 @@ final class CorpusOptions {
                 Objects.requireNonNullElseGet(seed, RandomGenerator.getDefault()::nextLong),
                 hostIndex,
                 hostCount,
-                Objects.requireNonNullElse(coldChunkCount, requestCounts.applyAsInt(RequestKind.COLD_CHUNK)),
+                Objects.requireNonNullElse(coldChunkCount, requestCounts.applyAsInt(RequestKind.CHUNK)),
                 popularChunkCount,
                 Objects.requireNonNullElse(documentCount, requestCounts.applyAsInt(RequestKind.DOCUMENT)),
                 Objects.requireNonNullElse(videoCount, requestCounts.applyAsInt(RequestKind.VIDEO)),
                 requestCounts.applyAsInt(RequestKind.SEEK) > 0,
-                requestCounts.applyAsInt(RequestKind.HOT_FILE) > 0,
+                requestCounts.applyAsInt(RequestKind.HOT_DOCUMENT) > 0,
                 Units.parseBytes(documentSize),
                 Units.parseBytes(videoSize));
     }

@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.testbed.bench.BenchReport;
 import org.zinder.zircon.testbed.simulation.report.ReportPlots;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
 import picocli.CommandLine.Command;
@@ -20,9 +22,13 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code zircon plot}. */
-@Command(description = "Draw reports of 'simulate --json' as SVG on stdout.")
+@Command(description = "Draw reports of 'simulate --json' or 'bench --json' as SVG on stdout.")
 @SuppressWarnings("NullAway.Init")
 final class PlotCommand implements Callable<Integer> {
+    private static final List<String> SIMULATION_FIELDS = List.of("chunkP99Millis", "repairBytesPerNodeSecond");
+    private static final List<String> BENCH_FIELDS =
+            List.of("p50Millis", "p99Millis", "shareWithin5Seconds", "medianHostCpuPercent");
+
     @Spec
     CommandSpec spec;
 
@@ -33,8 +39,9 @@ final class PlotCommand implements Callable<Integer> {
             names = "--fields",
             paramLabel = "NAME",
             split = ",",
-            defaultValue = "chunkP99Millis,repairBytesPerNodeSecond",
-            description = "The fields to draw, one panel each (default: ${DEFAULT-VALUE}).")
+            description =
+                    "The fields to draw, one panel each (default for a simulation: chunkP99Millis,repairBytesPerNodeSecond).")
+    @Nullable
     List<String> fields;
 
     @Option(
@@ -53,20 +60,35 @@ final class PlotCommand implements Callable<Integer> {
         List<String> labels = reportFiles.stream()
                 .map(file -> String.valueOf(file.getFileName()).replaceFirst("\\.json$", ""))
                 .toList();
-        String svg = xField == null
-                ? ReportPlots.plotMinutes(reports, labels, fields)
-                : ReportPlots.plotTotals(reports, xField, fields);
-        spec.commandLine().getOut().println(svg.strip());
+        spec.commandLine().getOut().println(drawReports(reports, labels).strip());
         return ExitCode.SUCCESS.getValue();
     }
 
+    private String drawReports(List<JsonNode> reports, List<String> labels) {
+        boolean isBench = isBenchReport(reports.getFirst());
+        if (reports.stream().anyMatch(report -> isBenchReport(report) != isBench)) {
+            throw new CommandException(ExitCode.BAD_INPUT, "reports of 'simulate' and 'bench' cannot share a plot");
+        }
+        List<String> drawnFields = Objects.requireNonNullElse(fields, isBench ? BENCH_FIELDS : SIMULATION_FIELDS);
+        if (xField != null) {
+            return ReportPlots.plotTotals(reports, xField, drawnFields);
+        }
+        return isBench
+                ? ReportPlots.plotSeries(reports, labels, drawnFields)
+                : ReportPlots.plotMinutes(reports, labels, drawnFields);
+    }
+
+    private static boolean isBenchReport(JsonNode report) {
+        return report.has("series") && report.path("version").asInt(0) == BenchReport.VERSION;
+    }
+
     private static JsonNode readReport(Path file) throws IOException {
-        String problem =
-                file + " is not a report of 'zircon simulate --json' in format " + SimulationReport.FORMAT_VERSION;
+        String problem = file + " is not a report of 'zircon simulate --json' in format "
+                + SimulationReport.FORMAT_VERSION + " or of 'zircon bench --json' in format " + BenchReport.VERSION;
         try {
             JsonNode report =
                     JsonMapper.shared().readTree(FileErrors.callWithPath(file, () -> Files.readAllBytes(file)));
-            if (report.path("formatVersion").asInt(0) != SimulationReport.FORMAT_VERSION) {
+            if (report.path("formatVersion").asInt(0) != SimulationReport.FORMAT_VERSION && !isBenchReport(report)) {
                 throw new CommandException(ExitCode.BAD_INPUT, problem);
             }
             return report;

@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.FileLink;
-import org.zinder.zircon.testbed.bench.RequestKind;
 import org.zinder.zircon.testbed.bench.Workload;
+import org.zinder.zircon.testbed.load.LoadMix;
+import org.zinder.zircon.testbed.load.RequestKind;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -17,6 +19,12 @@ final class WorkloadOptions {
     /** Keeps 0.1 per second over 30 s at 3 requests, although the product of the doubles exceeds 3. */
     private static final double ROUNDING_TOLERANCE = 1e-6;
 
+    private static final Map<RequestKind, Double> DEFAULT_RATES = Map.of(
+            RequestKind.CHUNK, 20.0,
+            RequestKind.POPULAR_CHUNK, 10.0,
+            RequestKind.DOCUMENT, 0.1,
+            RequestKind.CHUNK_INSERT, 1.0);
+
     @Option(
             names = "--duration",
             paramLabel = "TIME",
@@ -24,26 +32,29 @@ final class WorkloadOptions {
             description = "Length of the measured load. Default: 60s.")
     Duration duration = Duration.ofMinutes(1);
 
-    @Option(names = "--cold-rate", paramLabel = "N", description = "Cold chunks per second. Default: ${DEFAULT-VALUE}.")
-    double coldRate = 20;
-
     @Option(
-            names = "--zipf-rate",
+            names = "--load",
             paramLabel = "N",
-            description = "Popular chunks per second. Default: ${DEFAULT-VALUE}.")
-    double zipfRate = 10;
+            description =
+                    "Chunk fetches per second, as for 'simulate --mix bench'. Sets the defaults of the next four.")
+    @Nullable
+    Double fetchesPerSecond;
 
-    @Option(
-            names = "--document-rate",
-            paramLabel = "N",
-            description = "Cold documents per second. Default: ${DEFAULT-VALUE}.")
-    double documentRate = 0.1;
+    @Option(names = "--cold-rate", paramLabel = "N", description = "Cold chunks per second. Default: 20.")
+    @Nullable
+    Double coldRate;
 
-    @Option(
-            names = "--insert-rate",
-            paramLabel = "N",
-            description = "Chunk inserts per second. Default: ${DEFAULT-VALUE}.")
-    double insertRate = 1;
+    @Option(names = "--zipf-rate", paramLabel = "N", description = "Popular chunks per second. Default: 10.")
+    @Nullable
+    Double zipfRate;
+
+    @Option(names = "--document-rate", paramLabel = "N", description = "Cold documents per second. Default: 0.1.")
+    @Nullable
+    Double documentRate;
+
+    @Option(names = "--insert-rate", paramLabel = "N", description = "Chunk inserts per second. Default: 1.")
+    @Nullable
+    Double insertRate;
 
     @Option(names = "--publish-rate", paramLabel = "N", description = "New documents per second. Default: 0.")
     double publishRate = 0;
@@ -113,12 +124,12 @@ final class WorkloadOptions {
         phaseOffsets.forEach((name, offset) -> phases.put(name, parseOffset(name, offset)));
         return new Workload(
                 Map.of(
-                        RequestKind.COLD_CHUNK, computeCount(coldRate),
-                        RequestKind.POPULAR_CHUNK, computeCount(zipfRate),
-                        RequestKind.DOCUMENT, computeCount(documentRate),
-                        RequestKind.INSERT, computeCount(insertRate),
-                        RequestKind.PUBLISH, computeCount(publishRate),
-                        RequestKind.HOT_FILE, computeCount(hotRate),
+                        RequestKind.CHUNK, computeCount(RequestKind.CHUNK, coldRate),
+                        RequestKind.POPULAR_CHUNK, computeCount(RequestKind.POPULAR_CHUNK, zipfRate),
+                        RequestKind.DOCUMENT, computeCount(RequestKind.DOCUMENT, documentRate),
+                        RequestKind.CHUNK_INSERT, computeCount(RequestKind.CHUNK_INSERT, insertRate),
+                        RequestKind.DOCUMENT_INSERT, computeCount(publishRate),
+                        RequestKind.HOT_DOCUMENT, computeCount(hotRate),
                         RequestKind.VIDEO, videoCount,
                         RequestKind.SEEK, seekCount),
                 duration,
@@ -129,6 +140,12 @@ final class WorkloadOptions {
                 killFifthAt,
                 churn.findChurn().orElse(null),
                 hotLink == null ? null : FileLink.parse(hotLink).toUri());
+    }
+
+    private int computeCount(RequestKind kind, @Nullable Double explicitRate) {
+        Map<RequestKind, Double> defaultRates =
+                fetchesPerSecond == null ? DEFAULT_RATES : LoadMix.BENCH.computeRates(fetchesPerSecond);
+        return computeCount(Objects.requireNonNullElse(explicitRate, defaultRates.getOrDefault(kind, 0.0)));
     }
 
     /** Rounds up, so that a positive rate gives at least one request. */

@@ -28,11 +28,14 @@ class ClusterCommandsTest {
             cluster up --dir DIR --storage much             | not a size
             cluster up --dir DIR --host 127.0.0.1           | --network
             cluster up --dir DIR --host 127.0.0.1 --network DIR | holds no network
+            cluster up --dir DIR --max-storage 1GB          | must exceed --storage
             cluster restart --dir DIR                       | --node
             cluster down --dir DIR                          | holds no cluster
             bench --dir DIR                                 | holds no cluster
             bench --dir DIR --duration 5                    | not a duration
             bench --dir DIR --cold-rate -1                  | at least 0
+            bench --dir DIR --load -1                       | at least 0
+            bench --dir DIR --churn none                    | returning or permanent
             bench --dir DIR --kill-fifth-at 2m              | outside --duration
             bench --dir DIR --phase late=soon               | --phase late
             bench preload --dir DIR --host-count 2          | --seed

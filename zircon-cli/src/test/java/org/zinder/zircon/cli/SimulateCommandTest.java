@@ -63,6 +63,17 @@ class SimulateCommandTest {
     }
 
     @Test
+    void benchmarkSeriesCanBePlotted() throws IOException {
+        Path reportFile = Files.writeString(directory.resolve("majority.json"), """
+                {"version": 1, "series": [{"startSeconds": 10, "medianHostCpuPercent": 40,
+                  "latencies": [{"p50Millis": 500, "p99Millis": null, "shareWithin5Seconds": 0.9}]}]}""");
+
+        assertThat(runCommand("plot", reportFile.toString())).isZero();
+
+        assertThat(output.toString()).contains("majority", "p99 (ms)", "share within 5 seconds", "<circle");
+    }
+
+    @Test
     void badInputIsRefusedWithItsCause() throws IOException {
         assertThat(runCommand("simulate", "storm")).isEqualTo(2);
         assertThat(runCommand("simulate", "steady", "--nodes", "8")).isEqualTo(2);

@@ -26,6 +26,7 @@ import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.ClusterState;
 import org.zinder.zircon.testbed.cluster.Deadline;
 import org.zinder.zircon.testbed.cluster.Parallel;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /**
  * The steps of a benchmark on one host. Each writes a history file to {@code historyDirectory} and returns it.
@@ -235,7 +236,8 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
 
     private static Item insertItem(RequestExecutor executor, Item item, boolean isFile)
             throws IOException, InterruptedException {
-        Request request = new Request(Duration.ZERO, isFile ? RequestKind.PUBLISH : RequestKind.INSERT, item, 0, false);
+        Request request = new Request(
+                Duration.ZERO, isFile ? RequestKind.DOCUMENT_INSERT : RequestKind.CHUNK_INSERT, item, 0, false);
         return executeWithRetries(executor, request, PRELOAD_RETRY_DURATION)
                 .orElseThrow(() -> new IOException("the network refused an insert for "
                         + PRELOAD_RETRY_DURATION.toMinutes() + " minutes; the nodes' --storage may be too small, or"

@@ -24,7 +24,7 @@ public record BenchReport(
         List<Event> events,
         List<String> warnings) {
 
-    static final int VERSION = 1;
+    public static final int VERSION = 1;
 
     /** {@code coldBasis} says why no path cache held the content of the cold requests. */
     public record Setup(int hostCount, int nodeCount, int processCount, String profile, String coldBasis) {}
@@ -63,7 +63,12 @@ public record BenchReport(
      *
      * @param medianHostCpuPercent the CPU use of the median machine, all processes included; null if not measured
      */
-    public record Interval(long startSeconds, List<Latencies> latencies, double cores, long residentBytes, @Nullable Long medianHostCpuPercent) {}
+    public record Interval(
+            long startSeconds,
+            List<Latencies> latencies,
+            double cores,
+            long residentBytes,
+            @Nullable Long medianHostCpuPercent) {}
 
     /** {@code cpuMillisPerFetch} excludes the idle cost, and counts each 32 KiB of a file as one fetch. */
     public record Cost(

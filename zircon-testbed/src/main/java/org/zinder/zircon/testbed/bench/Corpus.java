@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.zinder.zircon.testbed.cluster.ClusterDirectory;
 import org.zinder.zircon.testbed.cluster.JsonFiles;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /**
  * The contents of {@code corpus.json}: a completed preload, and how much of it has been read.
@@ -52,13 +53,14 @@ public record Corpus(
     /** The number of distinct reads of {@code kind} that this host can make. */
     int countItems(RequestKind kind) {
         return switch (kind) {
-            case COLD_CHUNK -> plan.coldChunkCount();
+            case CHUNK -> plan.coldChunkCount();
             case POPULAR_CHUNK -> plan.popularChunkCount() * plan.hostCount();
             case DOCUMENT -> plan.documentCount();
             case VIDEO, FIRST_MEGABYTE -> plan.videoCount();
             case SEEK -> plan.hasSeekVideo() ? (int) (plan.videoBytes() / CorpusPlan.MEGABYTE) : 0;
-            case HOT_FILE -> listHotFiles().size();
-            case INSERT, PUBLISH -> Integer.MAX_VALUE;
+            case HOT_DOCUMENT -> listHotFiles().size();
+            case CHUNK_INSERT, DOCUMENT_INSERT -> Integer.MAX_VALUE;
+            default -> 0;
         };
     }
 

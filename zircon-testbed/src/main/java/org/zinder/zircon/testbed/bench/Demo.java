@@ -13,6 +13,7 @@ import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.Deadline;
 import org.zinder.zircon.testbed.cluster.NodeClients;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /** Publishes a file on a running cluster, crashes a fifth of the nodes with the publisher, and fetches the file. */
 public record Demo(Cluster cluster, long fileBytes, Consumer<String> output) {
@@ -32,7 +33,7 @@ public record Demo(Cluster cluster, long fileBytes, Consumer<String> output) {
         try (NodeClients clients = new NodeClients()) {
             long startNanos = System.nanoTime();
             Item file = runUntilDone(
-                    clients, publisher, new Request(Duration.ZERO, RequestKind.PUBLISH, content, 0, false));
+                    clients, publisher, new Request(Duration.ZERO, RequestKind.DOCUMENT_INSERT, content, 0, false));
             output.accept("Published " + Units.formatBytes(fileBytes) + " of random bytes at " + publisher + " in "
                     + formatElapsed(startNanos) + ": " + file.link());
             cluster.crash(victims);

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.NodeClients;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /** One HTTP request and the verification of its answer. */
 final class Exchange {
@@ -33,10 +34,9 @@ final class Exchange {
     /** Throws {@link IOException} if the connection fails or the body is aborted. */
     Outcome run() throws IOException, InterruptedException {
         return switch (request.kind()) {
-            case COLD_CHUNK, POPULAR_CHUNK -> fetchChunk();
-            case DOCUMENT, VIDEO, FIRST_MEGABYTE, SEEK, HOT_FILE -> fetchFile();
-            case INSERT -> insertChunk();
-            case PUBLISH -> publishFile();
+            case CHUNK_INSERT -> insertChunk();
+            case DOCUMENT_INSERT -> publishFile();
+            default -> item.link() == null ? fetchChunk() : fetchFile();
         };
     }
 

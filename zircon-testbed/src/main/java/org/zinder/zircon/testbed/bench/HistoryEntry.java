@@ -1,9 +1,10 @@
 package org.zinder.zircon.testbed.bench;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /** One line of a history file, which is gzip-compressed JSON Lines. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -65,7 +66,13 @@ sealed interface HistoryEntry {
      *
      * @param hostBusyShare the CPU use of the whole machine, from 0 to 1; null if it was not measured
      */
-    record Usage(long epochMillis, int nodeCount, double cores, long residentBytes, long maxProcessResidentBytes, @Nullable Double hostBusyShare)
+    record Usage(
+            long epochMillis,
+            int nodeCount,
+            double cores,
+            long residentBytes,
+            long maxProcessResidentBytes,
+            @Nullable Double hostBusyShare)
             implements HistoryEntry {}
 
     /** The CPU time of one host's node processes over a run, and the chunks of content that its clients received. */

@@ -25,6 +25,7 @@ import org.zinder.zircon.testbed.cluster.Churn;
 import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.Parallel;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /** Issues a schedule's requests on time, whatever the answers, injects the workload's faults, and records both. */
 final class LoadRun {
@@ -176,7 +177,7 @@ final class LoadRun {
                         reading.computeCoresSince(previous),
                         reading.residentBytes().getSum(),
                         Math.max(0, reading.residentBytes().getMax()),
- reading.hostCpuTime().computeBusyShareSince(previous.hostCpuTime())));
+                        reading.hostCpuTime().computeBusyShareSince(previous.hostCpuTime())));
             }
             previous = reading;
             if (!ended) {

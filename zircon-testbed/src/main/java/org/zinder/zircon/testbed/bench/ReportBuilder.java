@@ -1,6 +1,5 @@
 package org.zinder.zircon.testbed.bench;
 
-import java.util.stream.DoubleStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.testbed.bench.HistoryEntry.Header;
@@ -166,7 +166,7 @@ final class ReportBuilder {
                     table.summarizeRows(),
                     sumHostMeans(samples, Usage::cores),
                     Math.round(sumHostMeans(samples, usage -> (double) usage.residentBytes())),
- findMedianHostCpuPercent(samples)));
+                    findMedianHostCpuPercent(samples)));
         });
         return series;
     }
@@ -204,7 +204,9 @@ final class ReportBuilder {
 
     private static @Nullable Long findMedianHostCpuPercent(List<OnHost<Usage>> samples) {
         double[] shares = listHostMeans(
-                        samples.stream().filter(sample -> sample.entry().hostBusyShare() != null).toList(),
+                        samples.stream()
+                                .filter(sample -> sample.entry().hostBusyShare() != null)
+                                .toList(),
                         usage -> Objects.requireNonNull(usage.hostBusyShare()))
                 .sorted()
                 .toArray();

@@ -1,9 +1,9 @@
 package org.zinder.zircon.testbed.bench;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.testbed.bench.BenchReport.Latencies;
 
@@ -55,7 +55,11 @@ record ReportFormatter(BenchReport report) {
             interval.latencies().stream()
                     .filter(row -> row.kind().equals(LatencyTable.ALL_CHUNKS))
                     .forEach(row -> lines.add(formatLatencies("  " + interval.startSeconds() + " s", row)
-                            + String.format(Locale.ROOT, "%8.1f%7s", interval.cores(), Objects.toString(interval.medianHostCpuPercent(), "-"))));
+                            + String.format(
+                                    Locale.ROOT,
+                                    "%8.1f%7s",
+                                    interval.cores(),
+                                    Objects.toString(interval.medianHostCpuPercent(), "-"))));
         }
     }
 

@@ -1,6 +1,7 @@
 package org.zinder.zircon.testbed.bench;
 
 import java.time.Duration;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /**
  * One scheduled request.
@@ -13,7 +14,7 @@ record Request(Duration startOffset, RequestKind kind, Item item, long offsetByt
     /** Reads all of {@code item}, outside any schedule. */
     static Request createRead(Item item) {
         return new Request(
-                Duration.ZERO, item.link() == null ? RequestKind.COLD_CHUNK : RequestKind.DOCUMENT, item, 0, false);
+                Duration.ZERO, item.link() == null ? RequestKind.CHUNK : RequestKind.DOCUMENT, item, 0, false);
     }
 
     long getLengthBytes() {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.zinder.zircon.testbed.load.RequestKind;
+import org.zinder.zircon.testbed.load.ZipfSampler;
 
 /** Draws all requests of a run before it starts. Arrivals are a Poisson process with a fixed count. */
 final class ScheduleBuilder {
@@ -44,8 +46,8 @@ final class ScheduleBuilder {
             int count = workload.getRequestCount(kind);
             if (count > 0
                     && corpus.countItems(kind) == 0
-                    && !(kind == RequestKind.HOT_FILE && workload.hotLink() != null)) {
-                throw new IllegalArgumentException("the corpus has nothing for " + kind.getLabel()
+                    && !(kind == RequestKind.HOT_DOCUMENT && workload.hotLink() != null)) {
+                throw new IllegalArgumentException("the corpus has nothing for " + LatencyTable.getRowName(kind)
                         + " requests; preload such items, or set the rate of these requests to 0");
             }
             List<Duration> offsets = drawOffsets(kind, count);
@@ -78,7 +80,7 @@ final class ScheduleBuilder {
             return;
         }
         double fetchCount =
-                workload.getRequestCount(RequestKind.COLD_CHUNK) + workload.getRequestCount(RequestKind.POPULAR_CHUNK);
+                workload.getRequestCount(RequestKind.CHUNK) + workload.getRequestCount(RequestKind.POPULAR_CHUNK);
         long count = Math.round(fetchCount * warmUpNanos / workload.duration().toNanos());
         random.longs(count, -warmUpNanos, 0)
                 .forEach(nanos -> requests.add(createRequest(Duration.ofNanos(nanos), RequestKind.POPULAR_CHUNK, 0)));
@@ -90,17 +92,18 @@ final class ScheduleBuilder {
         int position = kind.isCold() ? readIndex % corpus.countItems(kind) : 0;
         String hotLink = workload.hotLink();
         Item item = switch (kind) {
-            case COLD_CHUNK -> plan.getColdChunk(position);
+            case CHUNK -> plan.getColdChunk(position);
             case POPULAR_CHUNK -> plan.getPopularChunk(popularity.drawRank(random));
             case DOCUMENT -> documents.get(position);
             case VIDEO, FIRST_MEGABYTE -> videos.get(position);
             case SEEK -> corpus.listFiles(CorpusPlan.Series.SEEK_VIDEO).getFirst();
-            case HOT_FILE ->
+            case HOT_DOCUMENT ->
                 hotLink == null
                         ? corpus.listHotFiles().getFirst()
                         : plan.getHotFile().withLink(hotLink);
-            case INSERT -> Item.createChunk(writeSeries, ordinal);
-            case PUBLISH -> new Item(writeSeries, -1 - ordinal, plan.documentBytes(), null);
+            case CHUNK_INSERT -> Item.createChunk(writeSeries, ordinal);
+            case DOCUMENT_INSERT -> new Item(writeSeries, -1 - ordinal, plan.documentBytes(), null);
+            default -> throw new IllegalArgumentException("a benchmark has no requests of kind " + kind);
         };
         long offsetBytes = kind == RequestKind.SEEK ? (long) seekSlots.get(position) * CorpusPlan.MEGABYTE : 0;
         return new Request(

@@ -17,7 +17,12 @@ record UsageMeter(Cluster cluster, Map<NodeProcess, Duration> cpuTimes) {
     private static final long BYTES_PER_KIBIBYTE = 1024;
 
     /** {@code cpuTime} includes processes that have ended, up to their last reading. */
-    record Reading(long nanoTime, Duration cpuTime, int nodeCount, LongSummaryStatistics residentBytes, HostCpuTime hostCpuTime) {
+    record Reading(
+            long nanoTime,
+            Duration cpuTime,
+            int nodeCount,
+            LongSummaryStatistics residentBytes,
+            HostCpuTime hostCpuTime) {
         double computeCoresSince(Reading earlier) {
             return (double) cpuTime.minus(earlier.cpuTime).toNanos() / Math.max(1, nanoTime - earlier.nanoTime);
         }
@@ -41,7 +46,7 @@ record UsageMeter(Cluster cluster, Map<NodeProcess, Duration> cpuTimes) {
                 cpuTimes.values().stream().reduce(Duration.ZERO, Duration::plus),
                 state.findRunningNodes().size(),
                 residentBytes,
- HostCpuTime.read());
+                HostCpuTime.read());
     }
 
     /** Returns 0 without {@code /proc}, and for a process that has just ended. */

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.testbed.cluster.Churn;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /**
  * The load and the faults of one run on one host. Offsets count from the start, which follows the warm-up.
@@ -40,7 +41,7 @@ public record Workload(
         }
         requestCounts.forEach((kind, count) -> {
             if (count < 0 || count > MAX_REQUESTS_PER_KIND) {
-                throw new IllegalArgumentException("the number of " + kind.getLabel()
+                throw new IllegalArgumentException("the number of " + LatencyTable.getRowName(kind)
                         + " requests must be between 0 and " + MAX_REQUESTS_PER_KIND + ", got " + count);
             }
         });

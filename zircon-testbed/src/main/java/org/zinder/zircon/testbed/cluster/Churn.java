@@ -8,31 +8,17 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import org.zinder.zircon.testbed.load.ChurnModel;
 
 /**
  * Crashes random nodes as a Poisson process. Each departure is followed by one arrival, as in the steady state of a
  * large network, so a run of minutes keeps its size. The network's seeds never leave.
  *
+ * @param model decides whether a node returns or is replaced
  * @param percentPerHour the share of the cluster's initial node count that leaves in an hour
  * @param meanDowntime the mean of the exponential delay between a departure and its arrival
  */
-public record Churn(Model model, double percentPerHour, Duration meanDowntime) {
-    public static final double DEFAULT_PERCENT_PER_HOUR = 15;
-
-    /** What follows a departure. */
-    public enum Model {
-        /** The node returns with its disk in 90% of cases, and is replaced otherwise. */
-        RETURNING(0.9),
-        /** A new, empty node replaces it. */
-        PERMANENT(0);
-
-        private final double returnProbability;
-
-        Model(double returnProbability) {
-            this.returnProbability = returnProbability;
-        }
-    }
-
+public record Churn(ChurnModel model, double percentPerHour, Duration meanDowntime) {
     /** Receives one line for each departure and arrival. */
     public interface Listener {
         void onEvent(String description) throws IOException;
@@ -41,6 +27,9 @@ public record Churn(Model model, double percentPerHour, Duration meanDowntime) {
     private record Arrival(Instant time, int departedIndex) {}
 
     public Churn {
+        if (model == ChurnModel.NONE) {
+            throw new IllegalArgumentException("--churn must be returning or permanent, got " + model);
+        }
         if (!(percentPerHour > 0)) {
             throw new IllegalArgumentException("--churn-rate must be positive, got " + percentPerHour);
         }
@@ -77,7 +66,7 @@ public record Churn(Model model, double percentPerHour, Duration meanDowntime) {
 
     private void startArrival(Arrival arrival, Cluster cluster, RandomGenerator random, Listener events)
             throws IOException, InterruptedException {
-        if (random.nextDouble() < model.returnProbability) {
+        if (random.nextDouble() < model.getReturnProbability()) {
             cluster.relaunch(List.of(arrival.departedIndex()), false);
             events.onEvent("node " + arrival.departedIndex() + " returned");
         } else {

@@ -1,7 +1,7 @@
 package org.zinder.zircon.testbed.cluster;
 
-import java.util.SplittableRandom;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.node.config.NodeConfig;

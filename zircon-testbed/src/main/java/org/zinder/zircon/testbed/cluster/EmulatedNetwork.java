@@ -1,8 +1,7 @@
 package org.zinder.zircon.testbed.cluster;
 
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.ChannelHandler;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.testbed.impairment.DatagramImpairment;
 import org.zinder.zircon.testbed.impairment.ExternalPeerImpairment;

@@ -15,6 +15,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.testbed.bench.BenchReport.Latencies;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 class BenchReportTest {
     @TempDir
@@ -58,6 +59,27 @@ class BenchReportTest {
                         new Latencies("all-chunks", 100, 0, 2, 0, 50L, 95L, null, null, 0.98));
         assertThat(report.passed()).isTrue();
         assertThat(report.formatText()).contains("MISSED in phase cut").doesNotContain("MISSED in phase steady");
+    }
+
+    @Test
+    void seriesHasTheCpuUseOfTheMedianHost() throws IOException {
+        HostCpuTime start = HostCpuTime.parse("cpu  100 0 100 500 50 0 0 0 7 0");
+        List<String> endLines = List.of(
+                "cpu  190 0 100 510 50 0 0 0 7 0",
+                "cpu  120 0 110 550 60 0 5 5 17 0",
+                "cpu  110 0 100 590 50 0 0 0 7 0");
+        for (int hostIndex = 0; hostIndex < endLines.size(); hostIndex++) {
+            Double busyShare = HostCpuTime.parse(endLines.get(hostIndex)).computeBusyShareSince(start);
+            writeHistory(
+                    hostIndex,
+                    createRequests("steady", 0, Outcome.OK, 1),
+                    createRequests("steady", 10_000, Outcome.OK, 1),
+                    new HistoryEntry.Usage(10_000, 16, 1, 1, 1, busyShare));
+        }
+
+        assertThat(readReport().series())
+                .extracting(BenchReport.Interval::medianHostCpuPercent)
+                .containsExactly(40L, null);
     }
 
     @Test
@@ -116,7 +138,7 @@ class BenchReportTest {
     /** The latencies are 1 to {@code count} ms. */
     private static HistoryEntry createRequests(String phase, long windowMillis, Outcome outcome, int count) {
         return new HistoryEntry.Requests(
-                new HistoryEntry.Group(phase, windowMillis, RequestKind.COLD_CHUNK, false, outcome),
+                new HistoryEntry.Group(phase, windowMillis, RequestKind.CHUNK, false, outcome),
                 IntStream.rangeClosed(1, count).boxed().toList());
     }
 }

@@ -17,6 +17,7 @@ import org.zinder.zircon.testbed.cluster.ClusterSettings;
 import org.zinder.zircon.testbed.cluster.Deadline;
 import org.zinder.zircon.testbed.cluster.NodeClients;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /** Real nodes with QUIC sockets and SQLite stores. One cluster serves all steps, since it takes seconds to start. */
 class ClusterEndToEndTest {
@@ -69,14 +70,14 @@ class ClusterEndToEndTest {
 
     private static void checkBench(Bench bench) throws Exception {
         Map<RequestKind, Integer> counts = Map.of(
-                RequestKind.COLD_CHUNK, 20,
+                RequestKind.CHUNK, 20,
                 RequestKind.POPULAR_CHUNK, 10,
                 RequestKind.DOCUMENT, 1,
                 RequestKind.VIDEO, 1,
                 RequestKind.SEEK, 2,
-                RequestKind.HOT_FILE, 2,
-                RequestKind.INSERT, 3,
-                RequestKind.PUBLISH, 1);
+                RequestKind.HOT_DOCUMENT, 2,
+                RequestKind.CHUNK_INSERT, 3,
+                RequestKind.DOCUMENT_INSERT, 1);
         bench.run(new Workload(
                 counts, Duration.ofSeconds(2), Duration.ZERO, Duration.ZERO, null, Map.of(), null, null, null));
         List<Path> histories = List.of(bench.historyDirectory());

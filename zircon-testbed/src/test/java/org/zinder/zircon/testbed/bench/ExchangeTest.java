@@ -16,6 +16,7 @@ import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.NodeClients;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /** The benchmark against a server that gives planted answers. */
 class ExchangeTest {
@@ -63,7 +64,7 @@ class ExchangeTest {
     @Test
     void statusCodesAreClassified() throws Exception {
         byte[] body = "{\"key\": \"00\"}".getBytes(StandardCharsets.UTF_8);
-        Request insert = new Request(Duration.ZERO, RequestKind.INSERT, CHUNK, 0, false);
+        Request insert = new Request(Duration.ZERO, RequestKind.CHUNK_INSERT, CHUNK, 0, false);
         assertThat(runExchange(Request.createRead(CHUNK), 404, body, body.length))
                 .isEqualTo(Outcome.NOT_FOUND);
         assertThat(runExchange(Request.createRead(FILE), 503, body, body.length))

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.testbed.cluster.ClusterDirectory;
 import org.zinder.zircon.testbed.cluster.NodeClients;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 class ScheduleTest {
     private static final int HOST_COUNT = 3;
@@ -31,15 +32,14 @@ class ScheduleTest {
                 .toList();
         List<Request> requests = IntStream.range(0, HOST_COUNT)
                 .boxed()
-                .flatMap(hostIndex ->
-                        buildSchedule(hostIndex, 0, true, RequestKind.COLD_CHUNK, COLD_CHUNK_COUNT).stream())
+                .flatMap(hostIndex -> buildSchedule(hostIndex, 0, true, RequestKind.CHUNK, COLD_CHUNK_COUNT).stream())
                 .toList();
 
         assertThat(inserted.stream().map(item -> NodeClients.computeKey(item.generateBlock(0))))
                 .doesNotHaveDuplicates();
         assertThat(requests).extracting(Request::item).isSubsetOf(inserted);
         assertThat(requests)
-                .filteredOn(request -> request.kind() == RequestKind.COLD_CHUNK)
+                .filteredOn(request -> request.kind() == RequestKind.CHUNK)
                 .noneMatch(Request::reread)
                 .extracting(Request::item)
                 .hasSize(HOST_COUNT * COLD_CHUNK_COUNT)
@@ -48,11 +48,11 @@ class ScheduleTest {
 
     @Test
     void secondReadOfAnItemIsMarkedUnlessCachesAreDisabled() {
-        assertThat(buildSchedule(0, 45, true, RequestKind.COLD_CHUNK, 20))
+        assertThat(buildSchedule(0, 45, true, RequestKind.CHUNK, 20))
                 .isSortedAccordingTo(Comparator.comparing(Request::startOffset))
                 .filteredOn(Request::reread)
                 .hasSize(15);
-        assertThat(buildSchedule(0, 45, false, RequestKind.COLD_CHUNK, 20)).noneMatch(Request::reread);
+        assertThat(buildSchedule(0, 45, false, RequestKind.CHUNK, 20)).noneMatch(Request::reread);
     }
 
     @Test
@@ -80,7 +80,7 @@ class ScheduleTest {
         }
         Corpus corpus = Corpus.read(new ClusterDirectory(directory));
 
-        assertThat(corpus.readCounts()).containsEntry(RequestKind.COLD_CHUNK, 2);
+        assertThat(corpus.readCounts()).containsEntry(RequestKind.CHUNK, 2);
         assertThat(NodeClients.computeKey(corpus.plan().getColdChunk(2).generateBlock(0))
                         .toHex())
                 .isEqualTo("330f7b00abd2d0670c4f30febf4cae9081d9942cf2369623665859d41c9f3e42");

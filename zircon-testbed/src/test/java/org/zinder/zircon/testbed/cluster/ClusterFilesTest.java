@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.node.config.Addresses;
@@ -29,6 +31,21 @@ class ClusterFilesTest {
         assertThat(state.settings()).isEqualTo(ClusterSettings.createLocal(16, 16, NetworkProfile.REFERENCE));
         assertThat(state.getNode(0).toApiEndpoint().token()).isEqualTo("example-token");
         assertThat(state.getNode(0).cutOff()).isTrue();
+    }
+
+    @Test
+    void maxStorageSpreadsTheQuotasOverItsRange() throws IOException {
+        String stateJson =
+                readFixture().replace("\"storageBytes\"", "\"maxStorageBytes\": 50000000000, \"storageBytes\"");
+        ClusterSettings settings = createCluster(stateJson).readState().settings();
+
+        LongSummaryStatistics quotas = IntStream.range(7000, 8000)
+                .mapToLong(port -> settings.getQuotaBytes("a.example:" + port))
+                .summaryStatistics();
+
+        assertThat(quotas.getMin()).isBetween(5_000_000_000L, 6_000_000_000L);
+        assertThat(quotas.getAverage()).isBetween(26e9, 29e9);
+        assertThat(quotas.getMax()).isBetween(49_000_000_000L, 50_000_000_000L);
     }
 
     @Test

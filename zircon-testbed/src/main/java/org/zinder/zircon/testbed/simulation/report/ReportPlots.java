@@ -12,14 +12,24 @@ public final class ReportPlots {
 
     /** One panel per field, with one line per report over the minutes. */
     public static String plotMinutes(List<JsonNode> reports, List<String> labels, List<String> fields) {
+        return plotRows(reports, labels, fields, "minutes", "minute");
+    }
+
+    /** The same for the time series of benchmark reports. A latency field is that of all chunk fetches. */
+    public static String plotSeries(List<JsonNode> reports, List<String> labels, List<String> fields) {
+        return plotRows(reports, labels, fields, "series", "startSeconds");
+    }
+
+    private static String plotRows(
+            List<JsonNode> reports, List<String> labels, List<String> fields, String rowsField, String xField) {
         List<SvgPlot.Panel> panels = fields.stream()
                 .map(field -> new SvgPlot.Panel(
                         describeField(field),
                         reports.stream()
-                                .map(report -> listPoints(report.path("minutes").valueStream(), "minute", field))
+                                .map(report -> listPoints(report.path(rowsField).valueStream(), xField, field))
                                 .toList()))
                 .toList();
-        return SvgPlot.draw(panels, labels, "minute", false);
+        return SvgPlot.draw(panels, labels, describeField(xField), false);
     }
 
     /** One panel per field, with one point per report over the logarithm of {@code xField}. */
@@ -55,6 +65,8 @@ public final class ReportPlots {
 
     /** Turns {@code chunkP99Millis} into "chunk p99 (ms)". */
     private static String describeField(String field) {
-        return field.replaceAll("(?=[A-Z])", " ").toLowerCase(Locale.ROOT).replace(" millis", " (ms)");
+        return field.replaceAll("(?=[A-Z])|(?<=[a-z]{2})(?=[0-9])", " ")
+                .toLowerCase(Locale.ROOT)
+                .replace(" millis", " (ms)");
     }
 }

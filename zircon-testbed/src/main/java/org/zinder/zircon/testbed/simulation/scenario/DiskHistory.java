@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.testbed.load.ChurnModel;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.testbed.load.RequestKind;
 import org.zinder.zircon.testbed.simulation.HostModel;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -83,9 +84,9 @@ final class FaultSchedule {
 
     private void applyFault() {
         switch (options.scenario().fault) {
-            case CRASH_AT_ONCE -> drawCrashingFifth().forEach(population::destroyNode);
+            case CRASH_AT_ONCE -> drawFailingFifth().forEach(population::destroyNode);
             case PARTITION_BY_SITE -> network.partition(drawFifth(true), PartitionDirection.BOTH);
-            case PARTITION_RANDOM -> network.partition(drawFifth(false), PartitionDirection.BOTH);
+            case PARTITION_RANDOM -> network.partition(drawFailingFifth(), PartitionDirection.BOTH);
             case PARTITION_ONE_WAY -> network.partition(drawFifth(true), PartitionDirection.INBOUND);
             case NONE,
                     CRASH_GRADUALLY,
@@ -97,8 +98,8 @@ final class FaultSchedule {
         }
     }
 
-    /** In a cluster whole machines fail, so the surviving cores keep all their nodes. */
-    private List<SimulatedNode> drawCrashingFifth() {
+    /** In a cluster whole machines fail, so the other cores keep all their nodes. */
+    private List<SimulatedNode> drawFailingFifth() {
         HostModel hosts = options.hostModel();
         if (hosts.sharedCoreCount() < 5) {
             return drawFifth(false);

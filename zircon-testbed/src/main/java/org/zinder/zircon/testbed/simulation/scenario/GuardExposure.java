@@ -16,6 +16,7 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.load.ChurnModel;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;

@@ -18,6 +18,8 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
+import org.zinder.zircon.testbed.load.ChurnModel;
+import org.zinder.zircon.testbed.load.LoadMix;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.testbed.load.RequestKind;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 import org.zinder.zircon.testbed.simulation.TrafficStatistics;

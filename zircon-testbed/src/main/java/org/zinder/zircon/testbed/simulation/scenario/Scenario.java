@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.simulation.scenario;
 
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.testbed.load.RequestKind;
 
 /** What happens on top of churn and load. */
 public enum Scenario {

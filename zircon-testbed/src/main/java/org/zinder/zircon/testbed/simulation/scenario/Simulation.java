@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.testbed.load.LoadMix;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.report.ReportText;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;

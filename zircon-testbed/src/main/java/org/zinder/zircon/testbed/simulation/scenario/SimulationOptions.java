@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.load.ChurnModel;
+import org.zinder.zircon.testbed.load.LoadMix;
 import org.zinder.zircon.testbed.simulation.HostModel;
 
 /**

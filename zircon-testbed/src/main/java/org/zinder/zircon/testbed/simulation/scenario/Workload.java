@@ -16,7 +16,8 @@ import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.transfer.FileWriter;
-import org.zinder.zircon.testbed.bench.ZipfSampler;
+import org.zinder.zircon.testbed.load.RequestKind;
+import org.zinder.zircon.testbed.load.ZipfSampler;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedFile;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
@@ -25,11 +26,7 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 /** Open-loop load: Poisson arrivals at uniformly drawn nodes, whatever became of earlier requests. */
 final class Workload {
 
-    /** What a document counts toward the load. It is fixed, so that more parity does not mean fewer documents. */
-    private static final int FETCHES_PER_DOCUMENT = 229;
-
     private static final double DOCUMENT_INSERTS_PER_SECOND = 200 / 3600.0;
-    private static final double CHUNK_INSERTS_PER_FETCH = 1 / 2000.0;
     private static final int POPULAR_CHUNK_COUNT = 7_500;
     private static final long SLOW_DOWNLINK_BYTES_PER_SECOND = 1_250_000;
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -55,27 +52,8 @@ final class Workload {
         this.random = network.getRandom().split();
         this.hotContentSeed = random.nextLong();
         this.popularRanks = new ZipfSampler((int) (POPULAR_CHUNK_COUNT * options.getScale()));
-        switch (options.loadMix()) {
-            case ARCHIVE -> setArchiveRates(options.fetchesPerSecond());
-            case BENCH -> setBenchRates(options.fetchesPerSecond());
-        }
+        requestsPerSecond.putAll(options.loadMix().computeRates(options.fetchesPerSecond()));
         setRate(RequestKind.DOCUMENT_INSERT, DOCUMENT_INSERTS_PER_SECOND * options.getScale());
-    }
-
-    private void setBenchRates(double load) {
-        setRate(RequestKind.CHUNK, 0.04 * load);
-        setRate(RequestKind.POPULAR_CHUNK, 0.76 * load);
-        setRate(RequestKind.DOCUMENT, 0.2 * load / FETCHES_PER_DOCUMENT);
-        setRate(RequestKind.CHUNK_INSERT, 3 * CHUNK_INSERTS_PER_FETCH * load);
-    }
-
-    private void setArchiveRates(double load) {
-        setRate(RequestKind.CHUNK, 0.1 * load);
-        setRate(RequestKind.ABSENT_KEY, 0.0025 * load);
-        setRate(RequestKind.DOCUMENT, 0.7875 * load / FETCHES_PER_DOCUMENT);
-        setRate(RequestKind.VIDEO, 0.1 * load / SimulatedFile.VIDEO.getBlockCount(0));
-        setRate(RequestKind.SEEK, 0.01 * load / (1 + Download.MEGABYTE_BLOCK_COUNT));
-        setRate(RequestKind.CHUNK_INSERT, CHUNK_INSERTS_PER_FETCH * load);
     }
 
     void setRate(RequestKind kind, double perSecond) {

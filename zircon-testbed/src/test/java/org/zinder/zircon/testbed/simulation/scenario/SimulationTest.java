@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.testbed.audit.ColorRuleRemover;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.load.ChurnModel;
+import org.zinder.zircon.testbed.load.LoadMix;
 import org.zinder.zircon.testbed.simulation.HostModel;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;

@@ -1,4 +1,4 @@
-package org.zinder.zircon.testbed.simulation.scenario;
+package org.zinder.zircon.testbed.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

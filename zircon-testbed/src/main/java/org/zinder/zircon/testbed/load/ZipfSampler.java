@@ -1,4 +1,4 @@
-package org.zinder.zircon.testbed.bench;
+package org.zinder.zircon.testbed.load;
 
 import java.util.Arrays;
 import java.util.random.RandomGenerator;

@@ -1,4 +1,4 @@
-package org.zinder.zircon.testbed.simulation.scenario;
+package org.zinder.zircon.testbed.load;
 
 import java.util.Locale;
 import java.util.random.RandomGenerator;
@@ -11,7 +11,9 @@ public enum ChurnModel {
     /** Exponential sessions. A new, empty node replaces each one that leaves. */
     PERMANENT;
 
-    private static final double MEAN_SESSION_SECONDS = 3600 / 0.15;
+    public static final double DEPARTURE_PERCENT_PER_HOUR = 15;
+
+    private static final double MEAN_SESSION_SECONDS = 3600 / (DEPARTURE_PERCENT_PER_HOUR / 100);
     private static final double MEAN_ABSENCE_SECONDS = 8 * 3600;
     private static final double WEIBULL_SHAPE = 0.6;
 
@@ -26,16 +28,16 @@ public enum ChurnModel {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    double getReturnProbability() {
+    public double getReturnProbability() {
         return this == RETURNING ? 0.9 : 0;
     }
 
     /** The stationary number of absent nodes that will return, per online node. */
-    double getAbsentRatio() {
+    public double getAbsentRatio() {
         return getReturnProbability() * MEAN_ABSENCE_SECONDS / MEAN_SESSION_SECONDS;
     }
 
-    double drawSessionSeconds(RandomGenerator random) {
+    public double drawSessionSeconds(RandomGenerator random) {
         return switch (this) {
             case NONE -> Double.POSITIVE_INFINITY;
             case RETURNING ->
@@ -45,7 +47,7 @@ public enum ChurnModel {
     }
 
     /** The session of a node that is online at a random moment. Long sessions are met more often. */
-    Session drawCurrentSession(RandomGenerator random) {
+    public Session drawCurrentSession(RandomGenerator random) {
         double startSeconds = -STATIONARY_AFTER_SECONDS;
         double endSeconds = startSeconds;
         while (endSeconds < 0) {
@@ -55,10 +57,10 @@ public enum ChurnModel {
         return new Session(-startSeconds, endSeconds);
     }
 
-    double drawAbsenceSeconds(RandomGenerator random) {
+    public double drawAbsenceSeconds(RandomGenerator random) {
         return MEAN_ABSENCE_SECONDS * random.nextExponential();
     }
 
     /** The two parts are correlated: a node that has stayed long tends to stay longer. */
-    record Session(double ageSeconds, double remainingSeconds) {}
+    public record Session(double ageSeconds, double remainingSeconds) {}
 }

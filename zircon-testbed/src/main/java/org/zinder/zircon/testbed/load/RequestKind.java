@@ -1,9 +1,14 @@
-package org.zinder.zircon.testbed.simulation.scenario;
+package org.zinder.zircon.testbed.load;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Locale;
 
-/** The rows of a report's latency table. Content is cold unless the name says that it is hot or popular. */
-enum RequestKind {
+/**
+ * The rows of a report's latency table. Content is cold unless the name says that it is hot or popular. The JSON names
+ * are those of a benchmark's history and corpus files.
+ */
+public enum RequestKind {
+    @JsonProperty("COLD_CHUNK")
     CHUNK,
     /** A chunk of a small set, drawn with Zipf exponent 1. */
     POPULAR_CHUNK,
@@ -18,13 +23,26 @@ enum RequestKind {
     FIRST_MEGABYTE,
     /** An index block of a video, and then one megabyte. */
     SEEK,
+    @JsonProperty("INSERT")
     CHUNK_INSERT,
+    @JsonProperty("PUBLISH")
     DOCUMENT_INSERT,
     /** A fetch of a chunk that was acknowledged a minute earlier. */
     READ_BACK,
+    /** The one document that a crowd reads. */
+    @JsonProperty("HOT_FILE")
     HOT_DOCUMENT,
     HOT_CHUNK,
     HOT_ABSENT_KEY;
+
+    /** Whether each request of this kind reads stored content that no path cache holds. */
+    public boolean isCold() {
+        return this == CHUNK || this == DOCUMENT || this == VIDEO || this == SEEK;
+    }
+
+    public boolean isWrite() {
+        return this == CHUNK_INSERT || this == DOCUMENT_INSERT;
+    }
 
     @Override
     public String toString() {
