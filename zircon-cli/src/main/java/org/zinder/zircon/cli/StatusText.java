@@ -74,6 +74,9 @@ final class StatusText {
     }
 
     private static String describeReachability(StatusReport report) {
+        if (report.links().total() == 0) {
+            return "no peer connected";
+        }
         return switch (report.reachability()) {
             case "direct" -> "directly reachable";
             case "hole_punch" -> "reachable through NAT hole punching";
