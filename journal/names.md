@@ -59,4 +59,21 @@ interleavings.
 
 Retrying at once after an overlap was safe, and a livelock. The history checker, with a publication of each name every 10 s
 on average, got 34 of 129 acknowledged, because both parties of an overlap started again in step. A publisher now backs off
-for a random time, and also when it sees a new claim before making its own.
+for a random time, and also when it sees a new claim before making its own. The same run then acknowledged 107 of 126.
+Five gave up on contention, and the others met a fault. That run also had a better rule for denials after a crash, so the
+figure is not the back-off's alone. Removing any one of the three checks against overlaps makes the interleaving test fail.
+
+    bin/zircon cluster up --dir DIR --nodes 30 --profile reference
+    bin/zircon history run --dir DIR --scenario kill-fifth,pause-fifth,partition-fifth,wipe-fifth,restart-all \
+        --step 25s --partition 60s --fetch-rate 20 --insert-rate 4
+
+Every promise held in both runs.
+
+## Availability
+
+A name inherits the availability of not-found. While lost neighbors of unpolled colors counted against a denial, 495 of
+1,200 simulated resolves were refused in the minute after a fifth crashed, and 42 of 50 on real nodes. Since that rule
+changed, none of 1,200 and none of 56.
+
+A coordinator that always refuses blocked 14 of 96 resolves in `NameTest`. That is about the share of readers whose 8 exits
+lack one of the three colors, so they have no third path. A tunnel pool that aims for all three should remove it.
