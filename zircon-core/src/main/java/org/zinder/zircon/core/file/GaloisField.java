@@ -1,7 +1,7 @@
 package org.zinder.zircon.core.file;
 
 /** Arithmetic in GF(256) modulo x^8 + x^4 + x^3 + x^2 + 1. Addition is XOR. */
-final class GaloisField {
+public final class GaloisField {
     static final int POLYNOMIAL = 0x11d;
     private static final int GROUP_ORDER = 255;
     private static final int[] POWERS = new int[GROUP_ORDER];
@@ -18,11 +18,11 @@ final class GaloisField {
 
     private GaloisField() {}
 
-    static int multiply(int left, int right) {
+    public static int multiply(int left, int right) {
         return left == 0 || right == 0 ? 0 : POWERS[(LOGARITHMS[left] + LOGARITHMS[right]) % GROUP_ORDER];
     }
 
-    static int invert(int value) {
+    public static int invert(int value) {
         return POWERS[(GROUP_ORDER - LOGARITHMS[value]) % GROUP_ORDER];
     }
 }

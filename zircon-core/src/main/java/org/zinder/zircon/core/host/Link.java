@@ -48,8 +48,8 @@ public interface Link {
 
     void setListener(Listener listener);
 
-    /** A link to a slow peer limits its redundancy, to save the peer's downlink. Initially the peer is not slow. */
-    void setRemoteSlow(boolean isSlow);
+    /** The peer's advertised uplink tells when its messages are complete, and whether its downlink has room for parity. */
+    void setRemoteUplink(int bytesPerSecond);
 
     /** Queues {@code message}. Returns false, and drops it, if the link is closed or the queue of its class is full. */
     boolean send(Message message, TrafficClass trafficClass);

@@ -272,7 +272,7 @@ public final class Peer implements Neighbor, Link.Listener {
             case PeerStatus received -> {
                 boolean first = status == null;
                 status = received;
-                link.setRemoteSlow(Uplinks.isSlow(received.uplinkBytesPerSecond()));
+                link.setRemoteUplink(received.uplinkBytesPerSecond());
                 contact = null;
                 hasRingPosition = received.reachability() != Reachability.NONE && member.role() != Role.READER;
                 table.handleStatus(this, received, first);

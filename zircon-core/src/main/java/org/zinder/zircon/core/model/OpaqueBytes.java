@@ -1,32 +1,27 @@
 package org.zinder.zircon.core.model;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 
-final class OpaqueBytes implements Opaque {
-    private final byte[] bytes;
-
-    OpaqueBytes(byte[] bytes) {
-        this.bytes = bytes;
-    }
-
+/** The position and the limit of {@code buffer} never change. */
+record OpaqueBytes(ByteBuffer buffer) implements Opaque {
     @Override
     public int getSizeBytes() {
-        return bytes.length;
+        return buffer.limit();
     }
 
     @Override
+    @SuppressWarnings("ByteBufferBackingArray")
     public byte[] getBytes() {
+        if (buffer.hasArray() && buffer.array().length == getSizeBytes()) {
+            return buffer.array();
+        }
+        byte[] bytes = new byte[getSizeBytes()];
+        buffer.get(0, bytes);
         return bytes;
     }
 
     @Override
-    public boolean equals(@Nullable Object other) {
-        return other instanceof OpaqueBytes opaque && Arrays.equals(bytes, opaque.bytes);
-    }
-
-    @Override
-    public int hashCode() {
-        return Arrays.hashCode(bytes);
+    public void writeTo(ByteBuffer target) {
+        target.put(buffer.duplicate());
     }
 }

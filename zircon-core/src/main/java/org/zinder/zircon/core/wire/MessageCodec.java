@@ -47,8 +47,8 @@ public final class MessageCodec {
     }
 
     /**
-     * Decodes one message, which keeps no reference to {@code buffer}. Bytes after the known fields are fields of a
-     * later version, and are ignored.
+     * Decodes one message, ignoring any bytes after its known fields. A tunnel frame shares the bytes of {@code buffer},
+     * which the caller must therefore not reuse.
      */
     public static Message decode(ByteBuffer buffer) {
         return new WireReader(buffer).readOrElse(MessageCodec::readMessage, Message.UNKNOWN);
@@ -100,7 +100,7 @@ public final class MessageCodec {
             case RESPONSE ->
                 new Message.Response(
                         reader.readInt(), reader.readOrElse(AnswerCodec::readAnswer, FetchResult.RETRY_LATER));
-            case TUNNEL_FRAME -> new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaque());
+            case TUNNEL_FRAME -> new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaqueView());
             case CONTACT_NOTICE -> ContactCodec.readNotice(reader);
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
             case TUNNEL_CANCEL -> new Message.TunnelCancel(reader.readInt());

@@ -101,6 +101,14 @@ final class WireReader {
         return Opaque.of(readBytes(readShort()));
     }
 
+    /** As {@link #readOpaque}, but the result shares the input's bytes. */
+    Opaque readOpaqueView() {
+        int sizeBytes = readShort();
+        ByteBuffer view = require(sizeBytes).slice(buffer.position(), sizeBytes);
+        buffer.position(buffer.position() + sizeBytes);
+        return Opaque.of(view);
+    }
+
     StampedChunk readStampedChunk() {
         Opaque stamp = readOpaque();
         if (stamp.getSizeBytes() != StampedChunk.STAMP_SIZE_BYTES) {

@@ -84,7 +84,7 @@ final class WireWriter {
     WireWriter writeOpaque(Opaque opaque) {
         writeShort(opaque.getSizeBytes());
         if (buffer != null) {
-            buffer.put(opaque.getBytes());
+            opaque.writeTo(buffer);
         }
         return advance(opaque.getSizeBytes());
     }

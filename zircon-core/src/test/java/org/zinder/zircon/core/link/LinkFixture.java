@@ -208,8 +208,8 @@ public final class LinkFixture {
         }
 
         @Override
-        public void setRemoteSlow(boolean isSlow) {
-            isSlowByAddress.put(address, isSlow);
+        public void setRemoteUplink(int bytesPerSecond) {
+            isSlowByAddress.put(address, Uplinks.isSlow(bytesPerSecond));
         }
 
         @Override

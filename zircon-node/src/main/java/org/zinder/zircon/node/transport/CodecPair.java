@@ -73,8 +73,6 @@ final class CodecPair {
         } catch (Exception e) {
             socket.pipeline().fireExceptionCaught(e);
         }
-        WakeupCoalescer.getCurrent()
-                .setDelayRequested(!connection.isLocal() && connection.receiveMeter.getPartialBytes() > 0);
         // TLS advances when the batch ends, and the next datagram may need the keys that this one yields.
         if (!connection.isOpen()) {
             endBatch();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.TrafficSource;
 
@@ -47,6 +48,7 @@ final class Connection {
     private @Nullable TrafficSource source;
     private long roundTripNanos = INITIAL_ROUND_TRIP_NANOS;
     private long roundTripRefreshNanos;
+    private int remoteUplinkBytesPerSecond = Uplinks.MAX_CREDITED_BYTES_PER_SECOND;
     private boolean isRoundTripStale;
     private boolean isLocal;
 
@@ -69,6 +71,16 @@ final class Connection {
 
     void setChannel(QuicChannel newChannel) {
         channel = newChannel;
+    }
+
+    void setRemoteUplink(int bytesPerSecond) {
+        remoteUplinkBytesPerSecond = Math.max(1, bytesPerSecond);
+        redundancy.policy.setRemoteSlow(Uplinks.isSlow(bytesPerSecond));
+    }
+
+    /** The time that the peer needs to send {@code sizeBytes}. */
+    long estimateArrivalNanos(int sizeBytes) {
+        return isLocal ? 0 : TimeUnit.SECONDS.toNanos(sizeBytes) / remoteUplinkBytesPerSecond;
     }
 
     void markAuthenticated(Member member) {
@@ -121,7 +133,13 @@ final class Connection {
         }
     }
 
+    /** A repeated keepalive and its acknowledgement are sent twice, so that a burst of losses rarely closes a link. */
+    void recordKeepalive() {
+        redundancy.isDuplicationRequested |= liveness.recordKeepalive(System.nanoTime());
+    }
+
     void sendKeepalive() {
+        recordKeepalive();
         sendFrame(new DatagramFrame.Keepalive());
     }
 

@@ -91,18 +91,19 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
     }
 
     @Override
+    public void onProgress(int missingBytes) {
+        linkContext.readModerator().recordProgress(connection.getId(), connection.estimateArrivalNanos(missingBytes));
+    }
+
+    @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         connection.receiveMeter.chargeMessage();
+        // Otherwise Netty holds further frames until the batch of reads ends, and probes get wrong arrival times.
+        context.read();
         switch (DatagramFrame.decode(frame)) {
             case null -> {}
-            case DatagramFrame.Keepalive() -> {}
-            case DatagramFrame.Probe probe -> {
-                WakeupCoalescer.getCurrent().suspend();
-                train.recordProbe(
-                                probe, System.nanoTime(), linkContext.monitor().getEventLoopLagNanos())
-                        .ifPresent(
-                                bytesPerSecond -> connection.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond)));
-            }
+            case DatagramFrame.Keepalive() -> connection.recordKeepalive();
+            case DatagramFrame.Probe probe -> handleProbe(probe);
             case DatagramFrame.ProbeResult(int bytesPerSecond) ->
                 linkContext.estimator().recordResult(connection, bytesPerSecond);
         }
@@ -119,6 +120,14 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         connection.close(cause.getClass().getName());
+    }
+
+    private void handleProbe(DatagramFrame.Probe probe) {
+        linkContext.readModerator().suspend();
+        if (!linkContext.readModerator().isReadingBufferedDatagrams()) {
+            train.recordProbe(probe, System.nanoTime(), linkContext.monitor().getEventLoopLagNanos())
+                    .ifPresent(bytesPerSecond -> connection.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond)));
+        }
     }
 
     private void reportHandshake(@Nullable Link result) {

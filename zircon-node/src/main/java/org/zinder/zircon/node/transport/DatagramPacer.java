@@ -14,8 +14,12 @@ import org.zinder.zircon.core.support.TokenBucket;
  */
 final class DatagramPacer {
     private static final double BURST_SECONDS = 0.010;
-    private static final double SLICE_SECONDS = 0.004;
-    private static final int MIN_SLICE_BYTES = 1380;
+
+    /** A whole chunk at 20 Mbit/s. Each further write of a chunk costs a timer, a system call and a short datagram. */
+    private static final double SLICE_SECONDS = 0.014;
+
+    /** What fits one datagram besides the headers of QUIC and an acknowledgement. */
+    private static final int MIN_SLICE_BYTES = ParityCode.MAX_DATAGRAM_BYTES - 60;
     private static final int MAX_SLICE_BYTES = 64 << 10;
     private static final long MIN_TIMER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final double MAX_QUEUE_SECONDS = 0.5;
@@ -119,9 +123,9 @@ final class DatagramPacer {
         queue.clear();
     }
 
-    /** The overdraft lets the datagrams of one slice leave together. */
+    /** The overdraft lets the datagrams of one slice leave together, with the remainder that may have joined it. */
     private boolean isWithinOverdraft() {
-        return isBursting || bucket.getTokens() > -sliceBytes - MIN_SLICE_BYTES;
+        return isBursting || bucket.getTokens() > -sliceBytes * 1.5 - MIN_SLICE_BYTES;
     }
 
     private void writeToSocket(DatagramPacket packet, ChannelPromise promise, int wireBytes) {

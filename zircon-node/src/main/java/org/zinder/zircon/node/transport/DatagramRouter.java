@@ -1,11 +1,13 @@
 package org.zinder.zircon.node.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.quic.QuicChannel;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     private final CodecPair codecs;
     private final Admission admission;
     private final TrafficMeter meter;
+    private final ParityDecoder parityDecoder = new ParityDecoder();
     private @Nullable Consumer<Link> acceptor;
     private int batchAdmissionCount;
 
@@ -54,6 +57,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
         ByteBuf datagram = packet.content();
         meter.recordReceived(TrafficMeter.getWireBytes(datagram, packet.sender()));
+        linkContext.readModerator().recordDatagram();
         long id = ConnectionIds.readDestinationId(datagram);
         Connection connection = linkContext.connections().find(id);
         if (connection == null) {
@@ -66,7 +70,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         if (!connection.receiveMeter.isWithinMessageRate()) {
             return;
         }
-        if (ParityGroup.isParity(datagram)) {
+        if (ParityDatagram.isParity(datagram)) {
             restoreMissing(context, connection, packet);
         } else {
             deliver(connection, packet);
@@ -77,6 +81,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     public void channelReadComplete(ChannelHandlerContext context) {
         batchAdmissionCount = 0;
         codecs.onReadComplete();
+        linkContext.readModerator().onReadComplete();
     }
 
     /** A socket error concerns one datagram, such as one to an unreachable network, and QUIC treats that as a loss. */
@@ -111,22 +116,19 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     }
 
     private void restoreMissing(ChannelHandlerContext context, Connection connection, DatagramPacket parity) {
-        ByteBuf restored = connection.redundancy.receivedGroup.restoreMissing(context.alloc(), parity.content());
-        if (restored == null) {
-            return;
-        }
-        // This check keeps a forged parity datagram from bypassing admission.
-        if (ConnectionIds.readDestinationId(restored) == connection.getId()) {
-            codecs.read(connection, restored, parity.sender());
-        } else {
-            restored.release();
+        ParityDatagram decoded = ParityDatagram.decode(parity.content());
+        for (byte[] restored : decoded == null ? List.<byte[]>of() : parityDecoder.addParity(decoded)) {
+            // This check keeps a forged parity datagram from bypassing admission.
+            if (ConnectionIds.readDestinationId(Unpooled.wrappedBuffer(restored)) == connection.getId()) {
+                codecs.read(connection, context.alloc().directBuffer(restored.length).writeBytes(restored), parity.sender());
+            }
         }
     }
 
     private void deliver(Connection connection, DatagramPacket packet) {
-        // The codec decrypts in place, so the datagram joins its group first.
-        if (!connection.isLocal() && ParityGroup.isMember(packet.content())) {
-            connection.redundancy.receivedGroup.add(packet.content());
+        // The codec decrypts in place, so the datagram is copied first.
+        if (!connection.isLocal() && ParityDatagram.isMemberLength(packet.content().readableBytes())) {
+            parityDecoder.addMember(connection.getId(), packet.content());
         }
         codecs.read(connection, packet.content().retain(), packet.sender());
     }

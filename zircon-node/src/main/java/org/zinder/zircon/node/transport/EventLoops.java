@@ -4,14 +4,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
-import java.nio.channels.spi.SelectorProvider;
 import java.util.concurrent.ThreadFactory;
 
 /** Creates event loops for {@link QuicTransport}: epoll on Linux, NIO elsewhere. */
@@ -19,15 +17,12 @@ public final class EventLoops {
     private EventLoops() {}
 
     public static EventLoopGroup createGroup(int threadCount, ThreadFactory threadFactory) {
-        // Netty creates a strategy before its loop's thread exists.
-        SelectStrategyFactory strategies =
-                () -> (selectNow, hasTasks) -> WakeupCoalescer.getCurrent().calculateStrategy(selectNow, hasTasks);
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 threadFactory,
                 Epoll.isAvailable()
-                        ? EpollIoHandler.newFactory(0, strategies)
-                        : NioIoHandler.newFactory(SelectorProvider.provider(), strategies));
+                        ? EpollIoHandler.newFactory()
+                        : NioIoHandler.newFactory());
     }
 
     static Class<? extends DatagramChannel> getDatagramChannelType(EventLoop eventLoop) {

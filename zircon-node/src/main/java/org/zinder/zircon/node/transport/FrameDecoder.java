@@ -3,6 +3,7 @@ package org.zinder.zircon.node.transport;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.core.wire.MessageCodec;
@@ -33,6 +34,13 @@ final class FrameDecoder {
         output.writeMedium(encodedMessage.length).writeBytes(encodedMessage);
     }
 
+    /** Encodes {@code message}, whose encoded size is {@code sizeBytes}, directly into {@code output}. */
+    static void writeFrame(Message message, int sizeBytes, ByteBuf output) {
+        output.writeMedium(sizeBytes).ensureWritable(sizeBytes);
+        MessageCodec.encode(message, output.nioBuffer(output.writerIndex(), sizeBytes));
+        output.writerIndex(output.writerIndex() + sizeBytes);
+    }
+
     /** Consumes all of {@code input}, which may end anywhere. Throws {@link MalformedMessageException}. */
     void decode(ByteBuf input) {
         while (input.isReadable()) {
@@ -42,6 +50,11 @@ final class FrameDecoder {
                 readBody(input, body);
             }
         }
+    }
+
+    /** The bytes that the current frame lacks, or 0 between frames. */
+    int getMissingBytes() {
+        return body == null ? 0 : body.remaining();
     }
 
     private void readLengthByte(int value) {

@@ -10,4 +10,5 @@ record LinkContext(
         MemberTrustManager trustManager,
         UplinkEstimator estimator,
         LivenessMonitor monitor,
+ ReadModerator readModerator,
         FailureLog failures) {}

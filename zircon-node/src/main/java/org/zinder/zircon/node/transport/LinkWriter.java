@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.zinder.zircon.core.egress.FlowQueue;
 import org.zinder.zircon.core.egress.Priority;
-import org.zinder.zircon.core.wire.MessageCodec;
 
 /** Encodes the queued messages of one link, and writes them to its streams in slices. */
 final class LinkWriter {
@@ -73,9 +72,10 @@ final class LinkWriter {
         batches.put(queue.getPriority(), batch);
 
         streams.writeHelloIfNew(stream, frames);
-        FrameDecoder.writeFrame(MessageCodec.encode(first.message()), frames);
+        FrameDecoder.writeFrame(first.message(), first.sizeBytes(), frames);
         while (queue.hasWaitingMessage() && frames.readableBytes() < MIN_BATCH_BYTES) {
-            FrameDecoder.writeFrame(MessageCodec.encode(queue.takeMessage().message()), frames);
+            QueuedMessage next = queue.takeMessage();
+FrameDecoder.writeFrame(next.message(), next.sizeBytes(), frames);
         }
         return batch;
     }

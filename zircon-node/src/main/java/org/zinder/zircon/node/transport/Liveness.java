@@ -12,9 +12,11 @@ final class Liveness {
     private long receiveNanos;
     private long deadlineNanos;
     private long reprobeNanos;
+    private long keepaliveNanos;
     private boolean isAwaitingAnswer;
 
     Liveness(long nowNanos) {
+        keepaliveNanos = nowNanos - Link.SILENCE_TIMEOUT.toNanos();
         receiveNanos = nowNanos;
     }
 
@@ -27,6 +29,13 @@ final class Liveness {
         if (!isAwaitingAnswer) {
             expectAnswer(nowNanos, Link.SILENCE_TIMEOUT);
         }
+    }
+
+    /** Records a keepalive in either direction, and returns whether it repeats one that went unanswered. */
+    boolean recordKeepalive(long nowNanos) {
+        boolean isRepeated = nowNanos - keepaliveNanos < Link.SILENCE_TIMEOUT.toNanos();
+        keepaliveNanos = nowNanos;
+        return isRepeated;
     }
 
     /** Replaces any earlier deadline. */

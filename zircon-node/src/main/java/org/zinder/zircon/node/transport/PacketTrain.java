@@ -9,33 +9,43 @@ final class PacketTrain {
     /** A timer may be this late on an idle machine. */
     private static final long TIMER_SLACK_NANOS = 2_000_000;
 
+    /** A gap of more spacings than this is a stall of either end or a full congestion window. */
+    private static final int MAX_GAP_SPACINGS = 4;
+
     private int trainId = -1;
     private int receivedCount;
     private long startNanos;
+    private long lastNanos;
+    private long maxGapNanos;
     private double timeSum;
     private double indexTimeSum;
 
     /**
      * Returns the arrival rate in bytes per second once the train's last probe has arrived. A train that was shorter than
-     * {@code eventLoopLagNanos} may have waited in the socket's buffer, and gives no result.
+     * {@code eventLoopLagNanos} may have waited in the socket's buffer, and gives no result. Nor does one with a long gap.
      */
     OptionalInt recordProbe(DatagramFrame.Probe probe, long nowNanos, long eventLoopLagNanos) {
         if (probe.trainId() != trainId) {
             trainId = probe.trainId();
             receivedCount = 0;
             startNanos = nowNanos;
+            lastNanos = nowNanos;
+            maxGapNanos = 0;
             timeSum = 0;
             indexTimeSum = 0;
         }
         double elapsedSeconds = (nowNanos - startNanos) / 1e9;
         timeSum += elapsedSeconds;
         indexTimeSum += receivedCount * elapsedSeconds;
+        maxGapNanos = Math.max(maxGapNanos, nowNanos - lastNanos);
+        lastNanos = nowNanos;
         receivedCount++;
         if (probe.remainingCount() > 0) {
             return OptionalInt.empty();
         }
         trainId = -1;
         return receivedCount < MIN_RECEIVED_PROBES || nowNanos - startNanos + TIMER_SLACK_NANOS < eventLoopLagNanos
+ || maxGapNanos > TIMER_SLACK_NANOS + MAX_GAP_SPACINGS * computeSpacingSeconds() * 1e9
                 ? OptionalInt.empty()
                 : OptionalInt.of((int) (DatagramFrame.Probe.WIRE_BYTES / Math.max(1e-9, computeSpacingSeconds())));
     }

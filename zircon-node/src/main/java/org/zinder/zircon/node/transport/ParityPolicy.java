@@ -1,51 +1,53 @@
 package org.zinder.zircon.node.transport;
 
 import java.util.function.LongSupplier;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.support.TokenBucket;
 
 /**
  * Decides how much parity one link sends. Parity saves a round trip and costs bandwidth, so it shortens a short transfer
- * and lengthens one that fills the receiver's downlink. So a link to a slow peer has a budget. The simulator applies the
- * same policy.
+ * and lengthens one that fills the sender's uplink or the receiver's downlink. So the first chunks after a pause get the
+ * most. The simulator applies the same policy. See journal/link-parity.md.
  */
 public final class ParityPolicy {
-    /** Half a chunk. Used while the uplink has room, which includes the last chunks of a file. */
-    public static final int SHORT_GROUP_SIZE = 13;
+    /** The datagrams of a whole chunk. */
+    public static final int MAX_GROUP_SIZE = 28;
 
-    /** A whole chunk. Used under a backlog, when each parity datagram delays data. */
-    private static final int LONG_GROUP_SIZE = 30;
+    /** The chunks in a row that get the most parity. */
+    static final int BURST_CHUNKS = 4;
 
-    private static final int MAX_SHORT_GROUP_BACKLOG_BYTES = 80_000;
+    private static final double CHUNKS_PER_SECOND = 1;
+    public static final int SUSTAINED_ROW_COUNT = 2;
 
-    /** The parity of 90 chunks, which is more than one link carries of a 7 MB document. */
-    static final int BURST_BYTES = 256 << 10;
-
-    /** The parity of about one chunk a second. */
-    static final int BYTES_PER_SECOND = 3_000;
+    /** Above this backlog of the node's uplink, each parity datagram delays data. */
+    private static final int MAX_IDLE_BACKLOG_BYTES = 80_000;
 
     private final TokenBucket budget;
-    private boolean isLimited;
+    private boolean isRemoteSlow;
 
     public ParityPolicy(LongSupplier nanoClock) {
-        this.budget = new TokenBucket(nanoClock, BURST_BYTES, BYTES_PER_SECOND);
+        this.budget = new TokenBucket(nanoClock, BURST_CHUNKS * Chunk.SIZE_BYTES, CHUNKS_PER_SECOND * Chunk.SIZE_BYTES);
     }
 
-    /** The datagrams per parity datagram while {@code backlogBytes} wait for the node's uplink. */
-    public static int getGroupSize(long backlogBytes) {
-        return backlogBytes > MAX_SHORT_GROUP_BACKLOG_BYTES ? LONG_GROUP_SIZE : SHORT_GROUP_SIZE;
+    /** The parity datagrams of a group of {@code memberCount}, if a full group has {@code rowCount}. */
+    public static int scaleRowCount(int rowCount, int memberCount) {
+        return Math.ceilDiv(rowCount * memberCount, MAX_GROUP_SIZE);
     }
 
-    public void setLimited(boolean newIsLimited) {
-        isLimited = newIsLimited;
+    public void setRemoteSlow(boolean isSlow) {
+        isRemoteSlow = isSlow;
     }
 
-    public boolean hasBudget() {
-        return !isLimited || budget.getTokens() > 0;
-    }
-
-    public void recordParity(int sizeBytes) {
-        if (isLimited) {
-            budget.consume(sizeBytes);
+    /** The parity datagrams of the next full group, while {@code backlogBytes} wait for the node's uplink. */
+    public int selectRowCount(long backlogBytes) {
+        if (backlogBytes <= MAX_IDLE_BACKLOG_BYTES && budget.getTokens() >= Chunk.SIZE_BYTES) {
+            return ParityCode.MAX_ROW_COUNT;
         }
+        return isRemoteSlow ? 0 : SUSTAINED_ROW_COUNT;
+    }
+
+    /** The budget has no debt, so it recovers within seconds of a long transfer's end. */
+    public void recordSentBytes(int sizeBytes) {
+        budget.consume(Math.min(sizeBytes, (long) budget.getTokens()));
     }
 }

@@ -18,14 +18,11 @@ import org.zinder.zircon.node.identity.Credentials;
 
 /** The TLS and QUIC parameters of a link. */
 final class QuicCodecs {
-    /** With a parity header and IPv6 headers, this fills an MTU of 1,500 bytes. */
-    static final int MAX_PAYLOAD_BYTES = 1452 - ParityGroup.HEADER_BYTES;
-
     /** Any observer can decrypt an Initial packet, so this is the most common value, that of HTTP/3. */
     private static final String APPLICATION_PROTOCOL = "h3";
 
-    /** One round trip of a typical uplink, so that an idle tunnel hop needs no slow start. BBR keeps it as a minimum. */
-    private static final int INITIAL_WINDOW_PACKETS = 200;
+    /** 230 ms of a 20 Mbit/s uplink, so that an idle tunnel hop needs no slow start. BBR keeps it as a minimum. */
+    private static final int INITIAL_WINDOW_PACKETS = 400;
 
     private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
@@ -82,8 +79,8 @@ final class QuicCodecs {
                 .initialCongestionWindowPackets(INITIAL_WINDOW_PACKETS)
                 .activeConnectionIdLimit(MAX_PATHS)
                 .discoverPmtu(true)
-                .maxSendUdpPayloadSize(MAX_PAYLOAD_BYTES)
-                .maxRecvUdpPayloadSize(MAX_PAYLOAD_BYTES)
+                .maxSendUdpPayloadSize(ParityCode.MAX_DATAGRAM_BYTES)
+                .maxRecvUdpPayloadSize(ParityCode.MAX_DATAGRAM_BYTES)
                 .maxIdleTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .maxAckDelay(CodecPair.MAX_ACK_DELAY_MILLIS, TimeUnit.MILLISECONDS)
                 .initialMaxData(CONNECTION_WINDOW_BYTES)

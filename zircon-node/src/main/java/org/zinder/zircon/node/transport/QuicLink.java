@@ -67,8 +67,8 @@ final class QuicLink implements Link {
     }
 
     @Override
-    public void setRemoteSlow(boolean isSlow) {
-        getConnection().redundancy.policy.setLimited(isSlow);
+    public void setRemoteUplink(int bytesPerSecond) {
+        getConnection().setRemoteUplink(bytesPerSecond);
     }
 
     @Override

@@ -76,9 +76,9 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 trustManager,
                 estimator,
                 new LivenessMonitor(connections, System.nanoTime(), System.currentTimeMillis()),
-                new FailureLog());
+                new ReadModerator(socket), new FailureLog());
         this.router = new DatagramRouter(linkContext, codecs, admission, meter);
-        pipeline.addLast(redundancy, router);
+        pipeline.addLast(linkContext.readModerator(), redundancy, router);
         codecs.install(
                 QuicCodecs.createAcceptorCodec(credentials, trustManager, router::onChannelAccepted),
                 QuicCodecs.createDialerCodec(credentials, trustManager));

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Adds forward error correction to the datagrams that QUIC sends: a parity datagram after each message, and a second
+ * Adds forward error correction to the datagrams that QUIC sends: parity datagrams after each message, and a second
  * copy of a small datagram that carries a message or a handshake step. See journal/transport.md for the gains.
  */
 final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
@@ -46,16 +46,17 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
         if (connectionsToFlush.isEmpty() || connectionsToFlush.getLast() != connection) {
             connectionsToFlush.add(connection);
         }
-        if (ParityGroup.isMember(datagram)) {
-            connection.redundancy.sentGroup.add(datagram);
+        if (ParityDatagram.isMemberLength(datagram.readableBytes())) {
+            // A parity datagram inside a packet train would distort its spacing.
+            if (!pacer.isBursting()) {
+                addMember(connection.redundancy, datagram);
+            }
         } else if (connection.redundancy.isDuplicationRequested || connection.isHandshaking()) {
             pacer.write(packet.retainedDuplicate());
         }
         pacer.write(packet, promise, false);
-        int groupSize = ParityPolicy.getGroupSize(backlogBytes.getAsLong());
-        // A parity datagram inside a packet train would distort its spacing.
-        if (connection.redundancy.sentGroup.getMemberCount() >= groupSize && !pacer.isBursting()) {
-            writeParity(connection);
+        if (connection.redundancy.openGroup instanceof ParityGroup group && group.isFull()) {
+            writeParity(connection, group);
         }
     }
 
@@ -76,8 +77,8 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
 
     /** Ends the link's group, unless more datagrams of a message are about to follow. */
     void finishGroup(Connection connection) {
-        if (connection.redundancy.sentGroup.getMemberCount() > 0 && !connection.redundancy.hasUnfinishedMessage) {
-            writeParity(connection);
+        if (connection.redundancy.openGroup instanceof ParityGroup group && !connection.redundancy.hasUnfinishedMessage) {
+            writeParity(connection, group);
         }
     }
 
@@ -89,14 +90,18 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
         pacer.flush();
     }
 
-    /** Without budget the group continues, so that both ends still agree on its members. */
-    private void writeParity(Connection connection) {
-        if (!connection.redundancy.policy.hasBudget()) {
-            return;
+    private void addMember(RedundancyState state, ByteBuf datagram) {
+        if (state.openGroup == null) {
+            state.openGroup = new ParityGroup(state.policy.selectRowCount(backlogBytes.getAsLong()));
         }
-        long destinationId = ConnectionIds.getPeerId(connection.getId());
-        ByteBuf parity = connection.redundancy.sentGroup.createParity(ByteBufAllocator.DEFAULT, destinationId);
-        connection.redundancy.policy.recordParity(parity.readableBytes());
-        pacer.write(new DatagramPacket(parity, connection.getRemoteAddress()));
+        state.openGroup.add(datagram);
+    }
+
+    private void writeParity(Connection connection, ParityGroup group) {
+        connection.redundancy.openGroup = null;
+        connection.redundancy.policy.recordSentBytes(group.getSizeBytes());
+        for (ParityDatagram parity : group.createParity(ConnectionIds.getPeerId(connection.getId()))) {
+            pacer.write(new DatagramPacket(parity.encode(ByteBufAllocator.DEFAULT), connection.getRemoteAddress()));
+        }
     }
 }

@@ -1,10 +1,13 @@
 package org.zinder.zircon.node.transport;
 
+import org.jspecify.annotations.Nullable;
+
 /** The forward error correction of one connection. */
 final class RedundancyState {
     final ParityPolicy policy = new ParityPolicy(System::nanoTime);
-    final ParityGroup sentGroup = new ParityGroup();
-    final ParityGroup receivedGroup = new ParityGroup();
+
+    /** Null between groups, so that an idle connection holds no buffer. */
+    @Nullable ParityGroup openGroup;
 
     /** Small datagrams are sent twice until the next flush. */
     boolean isDuplicationRequested;

@@ -37,6 +37,9 @@ final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements
         void onHello(Hello hello);
 
         void onMessage(ByteBuffer frame);
+
+        /** The stream has been read, and its current message lacks {@code missingBytes}. */
+        void onProgress(int missingBytes);
     }
 
     StreamReader(Connection connection, ConnectionTable connections, Listener listener) {
@@ -50,6 +53,7 @@ final class StreamReader extends SimpleChannelInboundHandler<ByteBuf> implements
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
         if (!connection.isClosed()) {
             decoder.decode(input);
+            listener.onProgress(decoder.getMissingBytes());
         }
     }
 

@@ -23,8 +23,9 @@ class DatagramFuzzTest implements FuzzTarget {
 
     @Override
     public List<byte[]> createSeeds() {
-        ParityGroup group = createGroup();
-        group.add(Unpooled.wrappedBuffer(new byte[ParityGroup.MIN_MEMBER_BYTES]));
+        ParityGroup group = new ParityGroup(1);
+        group.add(Unpooled.wrappedBuffer(new byte[300]));
+        group.add(Unpooled.wrappedBuffer(new byte[ParityDatagram.MIN_MEMBER_BYTES]).setByte(40, 1));
         return List.of(
                 ByteBuffer.allocate(1200)
                         .put((byte) 0xc0)
@@ -32,7 +33,7 @@ class DatagramFuzzTest implements FuzzTarget {
                         .put((byte) initialId.length)
                         .put(initialId)
                         .array(),
-                takeBytes(group.createParity(ALLOCATOR, ACCEPTOR_ID)),
+                takeBytes(group.createParity(ACCEPTOR_ID).getFirst().encode(ALLOCATOR)),
                 takeBytes(new DatagramFrame.Probe(1, 2).encode(ALLOCATOR)),
                 takeBytes(new DatagramFrame.ProbeResult(3).encode(ALLOCATOR)));
     }
@@ -54,15 +55,14 @@ class DatagramFuzzTest implements FuzzTarget {
 
     private static boolean checkParity(byte[] input) {
         ByteBuf datagram = Unpooled.wrappedBuffer(input);
-        if (ConnectionIds.readDestinationId(datagram) == ConnectionIds.INVALID || !ParityGroup.isParity(datagram)) {
+        if (!(ParityDatagram.decode(datagram) instanceof ParityDatagram parity)) {
             return false;
         }
-        ByteBuf restored = createGroup().restoreMissing(ALLOCATOR, datagram);
-        if (restored == null) {
-            return false;
-        }
-        assertThat(takeBytes(restored).length).isBetween(ParityGroup.MIN_MEMBER_BYTES, QuicCodecs.MAX_PAYLOAD_BYTES);
-        return true;
+        ParityDecoder decoder = new ParityDecoder();
+        decoder.addMember(ACCEPTOR_ID, Unpooled.wrappedBuffer(new byte[300]));
+        List<byte[]> restored = decoder.addParity(parity);
+        assertThat(restored).allMatch(bytes -> ParityDatagram.isMemberLength(bytes.length));
+        return !restored.isEmpty();
     }
 
     private static boolean checkFrame(byte[] input) {
@@ -78,12 +78,6 @@ class DatagramFuzzTest implements FuzzTarget {
         } catch (MalformedMessageException refusal) {
             return false;
         }
-    }
-
-    private static ParityGroup createGroup() {
-        ParityGroup group = new ParityGroup();
-        group.add(Unpooled.wrappedBuffer(new byte[300]));
-        return group;
     }
 
     private static byte[] takeBytes(ByteBuf buffer) {

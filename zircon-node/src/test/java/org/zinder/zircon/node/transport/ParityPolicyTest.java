@@ -1,65 +1,122 @@
 package org.zinder.zircon.node.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.node.transport.TestNetwork.await;
 import static org.zinder.zircon.node.transport.TestNetwork.createFrame;
 import static org.zinder.zircon.node.transport.TestNetwork.take;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DatagramPacket;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.node.transport.TestNetwork.LinkEnd;
 import org.zinder.zircon.node.transport.TestNetwork.Node;
 
 class ParityPolicyTest {
     @Test
-    void spentBudgetRecoversAtItsRate() {
+    void firstChunksAfterAPauseGetTheMostParityUnlessTheUplinkHasABacklog() {
         AtomicLong clockNanos = new AtomicLong();
         ParityPolicy policy = new ParityPolicy(clockNanos::get);
-        policy.setLimited(true);
-        policy.recordParity(ParityPolicy.BURST_BYTES + 2 * ParityPolicy.BYTES_PER_SECOND);
+        for (int index = 0; index < 100; index++) {
+            assertThat(policy.selectRowCount(0)).isEqualTo(index < ParityPolicy.BURST_CHUNKS ? 4 : 2);
+            policy.recordSentBytes(Chunk.SIZE_BYTES);
+        }
 
-        clockNanos.set(TimeUnit.SECONDS.toNanos(1));
-        assertThat(policy.hasBudget()).isFalse();
-        clockNanos.set(TimeUnit.SECONDS.toNanos(3));
-        assertThat(policy.hasBudget()).isTrue();
+        clockNanos.set(TimeUnit.SECONDS.toNanos(2));
+        assertThat(policy.selectRowCount(0)).isEqualTo(4);
+        assertThat(policy.selectRowCount(1 << 20)).isEqualTo(2);
     }
 
     @Test
-    void sustainedTransferToSlowPeerSendsTheBurstOfParityAndThenOnlyItsRate() throws Exception {
+    void sustainedTransferToSlowPeerHasParityForItsFirstChunksAndThenOneASecond() throws Exception {
         long startNanos = System.nanoTime();
         long parityBytes = measureParityBytes(true);
-
         long refillSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + 2;
-        assertThat(parityBytes)
-                .isBetween(
-                        ParityPolicy.BURST_BYTES / 2L,
-                        ParityPolicy.BURST_BYTES + refillSeconds * ParityPolicy.BYTES_PER_SECOND);
+
+        assertThat(parityBytes).isBetween(1L, (ParityPolicy.BURST_CHUNKS + refillSeconds) * ParityCode.MAX_ROW_COUNT * 1452);
     }
 
     @Test
     void sustainedTransferToFastPeerKeepsItsParity() throws Exception {
-        assertThat(measureParityBytes(false)).isGreaterThan(ParityPolicy.BURST_BYTES * 3L / 2);
+        assertThat(measureParityBytes(false)).isGreaterThan(400L * ParityPolicy.SUSTAINED_ROW_COUNT * 1200);
+    }
+
+    /** Four datagrams of the chunk are lost, and so is every datagram after its parity. The upload limit rules out trains. */
+    @Test
+    void chunkThatLosesABurstArrivesWithoutARetransmission() throws Exception {
+        AtomicBoolean isLossy = new AtomicBoolean();
+        AtomicInteger memberCount = new AtomicInteger();
+        AtomicBoolean hasSeenParity = new AtomicBoolean();
+        DatagramFilter burstLoss = new DatagramFilter(datagram -> {
+            if (!isLossy.get()) {
+                return true;
+            } else if (ParityDatagram.isParity(datagram)) {
+                hasSeenParity.set(memberCount.get() > 20);
+                return true;
+            }
+            return !hasSeenParity.get() && memberCount.getAndIncrement() / 4 != 3;
+        });
+        try (TestNetwork network = new TestNetwork()) {
+            Node receiver = network.startNode(burstLoss);
+            LinkEnd local = network.connect(network.startNode(TestNetwork.ANY_PORT, TransportOptions.DEFAULTS.withUploadLimit(140_000).withDatagramHandlers(List.of(new InboundDelay()))), receiver);
+            LinkEnd remote = take(receiver.accepted());
+            // These round trips complete the discovery of the path's MTU, after which a chunk is one group.
+            for (int round = 0; round < 5; round++) {
+                network.send(local, TrafficClass.CONTROL, List.of(createFrame(0, 10)));
+                network.send(remote, TrafficClass.CONTROL, remote.takeMessages(1));
+                take(local.messages);
+            }
+
+            network.run(() -> {
+                isLossy.set(true);
+                local.link.send(createFrame(1, 32_768), TrafficClass.FETCH);
+            });
+
+            assertThat(take(remote.messages)).isEqualTo(createFrame(1, 32_768));
+        }
+    }
+
+    @Test
+    void acknowledgementOfARepeatedKeepaliveIsSentTwice() throws Exception {
+        AtomicBoolean isCutOff = new AtomicBoolean();
+        BlockingQueue<String> lostDatagrams = new LinkedBlockingQueue<>();
+        DatagramFilter loss = new DatagramFilter(datagram -> !isCutOff.get() || !lostDatagrams.add(ByteBufUtil.hexDump(datagram)));
+        try (TestNetwork network = new TestNetwork()) {
+            LinkEnd local = network.connect(network.startNode(loss), network.startNode(new InboundDelay()));
+            isCutOff.set(true);
+            network.run(local.getConnection()::sendKeepalive);
+            await(local.closed);
+        }
+
+        List<String> lost = List.copyOf(lostDatagrams);
+        assertThat(Set.copyOf(lost)).filteredOn(datagram -> Collections.frequency(lost, datagram) == 2).hasSizeGreaterThan(3);
     }
 
     /** Sends 400 chunks on one link. */
     private static long measureParityBytes(boolean isRemoteSlow) throws Exception {
         AtomicLong parityBytes = new AtomicLong();
         DatagramFilter counter = new DatagramFilter(datagram -> {
-            parityBytes.addAndGet(ParityGroup.isParity(datagram) ? datagram.readableBytes() : 0);
+            parityBytes.addAndGet(ParityDatagram.isParity(datagram) ? datagram.readableBytes() : 0);
             return true;
         });
         try (TestNetwork network = new TestNetwork()) {
             Node receiver = network.startNode(counter);
             LinkEnd local = network.connect(network.startNode(new InboundDelay()), receiver);
             LinkEnd remote = take(receiver.accepted());
-            network.run(() -> local.link.setRemoteSlow(isRemoteSlow));
+            network.run(() -> local.link.setRemoteUplink(isRemoteSlow ? 180_000 : 2_500_000));
             // The parity of the handshake precedes the budget.
             parityBytes.set(0);
             List<Message> batch = Collections.nCopies(20, createFrame(1, 32_768));

@@ -155,8 +155,8 @@ public final class HostTap {
         }
 
         @Override
-        public void setRemoteSlow(boolean isSlow) {
-            delegate.setRemoteSlow(isSlow);
+        public void setRemoteUplink(int bytesPerSecond) {
+            delegate.setRemoteUplink(bytesPerSecond);
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.transport.ReadPause;
 
 /**
  * Applies a {@link NetworkProfile} to the socket of one node. The sender applies its uplink. The receiver applies the
@@ -115,6 +116,26 @@ public final class DatagramImpairment extends ChannelDuplexHandler {
             return;
         }
         enterPropagation(context, stages.propagation(), packet);
+    }
+
+    /** The emulated network delivers in batches of its own. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (stages == null) {
+            context.fireChannelReadComplete();
+        }
+    }
+
+    /** The socket must still be read at once, because a datagram's delay starts then. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (stages != null && event instanceof ReadPause(long nanos)) {
+            long endNanos = context.executor().ticker().nanoTime() + nanos;
+            stages.propagation().holdUntil(endNanos);
+            stages.downlinkQueue().holdUntil(endNanos);
+        } else {
+            context.fireUserEventTriggered(event);
+        }
     }
 
     /** The last datagrams of a closing node have already left its socket, so they are not lost. */

@@ -20,6 +20,7 @@ final class DelayQueue<T> {
     private long sequenceNumber;
     private @Nullable Future<?> timer;
     private long timerNanos;
+    private long holdEndNanos = Long.MIN_VALUE;
 
     /** {@code consumer} receives each item with its due time, and {@code batchListener} runs after each timer. */
     DelayQueue(EventLoop eventLoop, ObjLongConsumer<T> consumer, Runnable batchListener) {
@@ -31,6 +32,16 @@ final class DelayQueue<T> {
     void add(T item, long dueNanos) {
         entries.add(new Entry<>(item, dueNanos, sequenceNumber++));
         scheduleTimer(dueNanos);
+    }
+
+    /** Runs no timer before {@code endNanos}. The items keep their due times. */
+    void holdUntil(long endNanos) {
+        holdEndNanos = endNanos;
+        if (timer != null && timerNanos < endNanos) {
+            timer.cancel(false);
+            timer = null;
+            scheduleTimer(endNanos);
+        }
     }
 
     /** Passes {@code item} on without a timer, and without the batch listener, if it is due and none precedes it. */
@@ -49,7 +60,8 @@ final class DelayQueue<T> {
         }
     }
 
-    private void scheduleTimer(long dueNanos) {
+    private void scheduleTimer(long earliestNanos) {
+        long dueNanos = Math.max(earliestNanos, holdEndNanos);
         if (timer != null) {
             if (timerNanos <= dueNanos + TIMER_RESOLUTION_NANOS) {
                 return;

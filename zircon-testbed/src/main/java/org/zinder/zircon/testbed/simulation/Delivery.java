@@ -4,7 +4,6 @@ import org.zinder.zircon.core.egress.Envelope;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
-import org.zinder.zircon.node.transport.ParityPolicy;
 
 /** A message from the call of {@link Link#send} to the receiver's listener. */
 final class Delivery extends ProcessEvent implements Envelope {
@@ -13,7 +12,8 @@ final class Delivery extends ProcessEvent implements Envelope {
     final TrafficClass trafficClass;
     final int sizeBytes;
 
-    int parityGroupSize = ParityPolicy.SHORT_GROUP_SIZE;
+    /** The parity packets of a full group. */
+    int parityRowCount = 1;
 
     /** The time that the sender's uplink took for the message. It is 0 if the downlink need not queue it (again). */
     int serializationNanos;

@@ -102,7 +102,7 @@ final class Dial extends Event {
         SimulatedLink acceptorEnd = SimulatedLink.createPair(acceptor, dialer);
         dialerEnd = acceptorEnd.getRemoteEnd();
         acceptorEnd.postHandshake(
-                this, roundTripNanos / 2 + acceptorEnd.drawLossDelayNanos(1, ParityPolicy.SHORT_GROUP_SIZE, false));
+                this, roundTripNanos / 2 + acceptorEnd.drawLossDelayNanos(1, ParityPolicy.SUSTAINED_ROW_COUNT, false));
         acceptorEnd.open(acceptor.transport::accept);
     }
 
@@ -123,7 +123,7 @@ final class Dial extends Event {
         NodeConditions conditions = receiver.getConditions();
         PacketModel.Path path =
                 new PacketModel.Path(conditions.lossRate(), conditions.meanLossBurstLength(), roundTripNanos, false);
-        return PacketModel.drawLossDelayNanos(acceptor.networkRandom, path, packetCount, ParityPolicy.SHORT_GROUP_SIZE);
+        return PacketModel.drawLossDelayNanos(acceptor.networkRandom, path, packetCount, ParityPolicy.SUSTAINED_ROW_COUNT);
     }
 
     private void scheduleAtTarget(long delayNanos) {

@@ -2,16 +2,14 @@ package org.zinder.zircon.testbed.simulation;
 
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.zinder.zircon.node.transport.ParityPolicy;
 
 /**
- * The packet overhead and loss recovery of the real transport, computed per message instead of per packet. One parity
- * packet follows each group of packets and replaces one lost member, so a lone packet is in effect sent twice.
+ * The packet overhead and loss recovery of the real transport, computed per message instead of per packet. Each parity
+ * packet of a group replaces one lost member, so a lone packet is in effect sent twice.
  */
 final class PacketModel {
-    static final int PAYLOAD_BYTES = 1400;
-
-    /** The group size of a message that is sent without parity. */
-    static final int NO_PARITY = 0;
+    static final int PAYLOAD_BYTES = 1345;
 
     /** The headers of IP, UDP, QUIC and a stream frame, the authentication tag, and a share of an acknowledgement. */
     private static final int OVERHEAD_BYTES = 90;
@@ -28,38 +26,36 @@ final class PacketModel {
         return Math.ceilDiv(sizeBytes, PAYLOAD_BYTES);
     }
 
-    static int getWireBytes(int sizeBytes, int groupSize) {
-        return sizeBytes + getPacketCount(sizeBytes) * OVERHEAD_BYTES + getParityBytes(sizeBytes, groupSize);
+    static int getWireBytes(int sizeBytes, int rowCount) {
+        return sizeBytes + getPacketCount(sizeBytes) * OVERHEAD_BYTES + getParityBytes(sizeBytes, rowCount);
     }
 
-    static int getParityBytes(int sizeBytes, int groupSize) {
-        int groupCount = groupSize == NO_PARITY ? 0 : Math.ceilDiv(getPacketCount(sizeBytes), groupSize);
-        return groupCount * (Math.min(sizeBytes, PAYLOAD_BYTES) + OVERHEAD_BYTES);
+    private static int getParityBytes(int sizeBytes, int rowCount) {
+        return ParityPolicy.scaleRowCount(rowCount, getPacketCount(sizeBytes)) * (Math.min(sizeBytes, PAYLOAD_BYTES) + OVERHEAD_BYTES);
     }
 
     /**
      * Draws the delay that retransmissions add. Later packets reveal a loss, so a round of retransmissions takes 9/8 of
      * a round trip. If a burst takes the end of a round on an idle link, nothing reveals it until a probe passes.
      */
-    static long drawLossDelayNanos(RandomGenerator random, Path path, int packetCount, int groupSize) {
-        int parityCount = groupSize == NO_PARITY ? 0 : 1;
-        int stride = groupSize == NO_PARITY ? Long.SIZE : groupSize;
+    static long drawLossDelayNanos(RandomGenerator random, Path path, int packetCount, int rowCount) {
         long delayNanos = 0;
         for (int missingCount = packetCount; missingCount > 0; ) {
             int sentCount = missingCount;
             boolean tailLost = false;
             missingCount = 0;
-            for (int first = 0; first < sentCount; first += stride) {
-                int memberCount = Math.min(stride, sentCount - first);
+            for (int first = 0; first < sentCount; first += ParityPolicy.MAX_GROUP_SIZE) {
+                int memberCount = Math.min(ParityPolicy.MAX_GROUP_SIZE, sentCount - first);
+                int parityCount = ParityPolicy.scaleRowCount(rowCount, memberCount);
                 long lostPackets = drawLostPackets(random, path, memberCount + parityCount);
                 int lostCount = Long.bitCount(lostPackets);
-                missingCount += lostCount > parityCount ? Math.min(lostCount, memberCount) : 0;
-                tailLost = Long.bitCount(lostPackets >>> (memberCount - 1)) > parityCount;
+                missingCount += lostCount > parityCount ? Long.bitCount(lostPackets & ((1L << memberCount) - 1)) : 0;
+                tailLost = lostCount > parityCount && ((lostPackets >>> (memberCount - 1)) & 1) != 0;
             }
             if (tailLost && !path.busy) {
                 delayNanos += drawProbeDelayNanos(random, path);
-                // The count included the last packet, which the probe replaces, and its parity.
-                missingCount = Math.max(0, missingCount - 1 - parityCount);
+                // The probe replaces one packet.
+                missingCount--;
             }
             delayNanos += missingCount > 0 ? path.roundTripNanos * 9 / 8 : 0;
         }

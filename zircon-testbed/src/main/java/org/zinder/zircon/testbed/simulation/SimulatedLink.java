@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Member;
@@ -24,7 +25,7 @@ import org.zinder.zircon.testbed.simulation.engine.Event;
  * which its next keepalive or message would go unanswered, and closes then.
  */
 final class SimulatedLink implements Link {
-    private static final int INITIAL_WINDOW_BYTES = 200 * PacketModel.PAYLOAD_BYTES;
+    private static final int INITIAL_WINDOW_BYTES = 400 * PacketModel.PAYLOAD_BYTES;
     private static final int MAX_WINDOW_BYTES = 1 << 28;
     private static final int ROUND_TRIP_SMOOTHING_DIVISOR = 8;
 
@@ -109,8 +110,8 @@ final class SimulatedLink implements Link {
     }
 
     @Override
-    public void setRemoteSlow(boolean isSlow) {
-        isRemoteSlow = isSlow;
+    public void setRemoteUplink(int bytesPerSecond) {
+        isRemoteSlow = Uplinks.isSlow(bytesPerSecond);
     }
 
     @Override
@@ -200,7 +201,7 @@ final class SimulatedLink implements Link {
         long arrivalNanos = departureNanos
                 + roundTripNanos / 2
                 + PROCESSING_NANOS
-                + drawLossDelayNanos(packetCount, delivery.parityGroupSize, recordActivity(departureNanos));
+                + drawLossDelayNanos(packetCount, delivery.parityRowCount, recordActivity(departureNanos));
         if (process.core instanceof SharedCore core) {
             delivery.coreWaitMicros = (int) (core.getBacklogNanos() / 1000);
             core.addMessage(packetCount);
@@ -215,22 +216,19 @@ final class SimulatedLink implements Link {
         process.events.post(remoteShardIndex, delivery, arrivalNanos);
     }
 
-    /** Returns {@code groupSize}, or {@link PacketModel#NO_PARITY} if this end has spent its parity budget. */
-    int chargeParity(int sizeBytes, int groupSize) {
+    int selectParityRowCount(int sizeBytes, long backlogBytes) {
         if (parityPolicy == null) {
             parityPolicy = new ParityPolicy(process::getNanoTime);
         }
-        parityPolicy.setLimited(isRemoteSlow);
-        if (!parityPolicy.hasBudget()) {
-            return PacketModel.NO_PARITY;
-        }
-        parityPolicy.recordParity(PacketModel.getParityBytes(sizeBytes, groupSize));
-        return groupSize;
+        parityPolicy.setRemoteSlow(isRemoteSlow);
+        int rowCount = parityPolicy.selectRowCount(backlogBytes);
+        parityPolicy.recordSentBytes(sizeBytes);
+        return rowCount;
     }
 
-    long drawLossDelayNanos(int packetCount, int groupSize, boolean busy) {
+    long drawLossDelayNanos(int packetCount, int rowCount, boolean busy) {
         PacketModel.Path path = new PacketModel.Path(lossRate, process.uplink.lossBurstLength, roundTripNanos, busy);
-        return PacketModel.drawLossDelayNanos(process.networkRandom, path, packetCount, groupSize);
+        return PacketModel.drawLossDelayNanos(process.networkRandom, path, packetCount, rowCount);
     }
 
     void receive(Delivery delivery) {

@@ -130,7 +130,7 @@ final class SimulatedTransport implements Transport {
     boolean passDownlink(Delivery delivery) {
         long nowNanos = process.getNanoTime();
         long durationNanos =
-                (long) (PacketModel.getWireBytes(delivery.sizeBytes, delivery.parityGroupSize) * downlinkNanosPerByte);
+                (long) (PacketModel.getWireBytes(delivery.sizeBytes, delivery.parityRowCount) * downlinkNanosPerByte);
         long startNanos = nowNanos - delivery.serializationNanos;
         downlinkBusyUntilNanos = Math.max(downlinkBusyUntilNanos, startNanos) + durationNanos;
         if (downlinkBusyUntilNanos <= nowNanos) {

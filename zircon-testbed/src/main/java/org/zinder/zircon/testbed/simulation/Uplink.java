@@ -9,7 +9,6 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.StampedChunk;
-import org.zinder.zircon.node.transport.ParityPolicy;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 
 /**
@@ -93,8 +92,8 @@ final class Uplink {
     }
 
     private void transmitChunk(SimulatedLink link, Delivery delivery) {
-        delivery.parityGroupSize =
-                link.chargeParity(delivery.sizeBytes, ParityPolicy.getGroupSize(scheduler.getQueuedBytes()));
+        delivery.parityRowCount =
+                link.selectParityRowCount(delivery.sizeBytes, scheduler.getQueuedBytes() + delivery.sizeBytes);
         long durationNanos = chargeTransmission(link, delivery);
         long earliestNanos = process.getNanoTime() + repairUploads.yieldUplink(durationNanos);
         long startNanos = Math.max(busyUntilNanos, earliestNanos);
@@ -104,7 +103,7 @@ final class Uplink {
     }
 
     private double getWireBytes(SimulatedLink link, Delivery delivery) {
-        return PacketModel.getWireBytes(delivery.sizeBytes, delivery.parityGroupSize) / (1 - link.getLossRate());
+        return PacketModel.getWireBytes(delivery.sizeBytes, delivery.parityRowCount) / (1 - link.getLossRate());
     }
 
     private long chargeTransmission(SimulatedLink link, Delivery delivery) {

@@ -6,7 +6,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
-import org.zinder.zircon.node.transport.ParityPolicy;
 
 class PacketModelTest {
     private static final int SAMPLE_COUNT = 400_000;
@@ -15,42 +14,48 @@ class PacketModelTest {
     void independentLossDelaysGroupOnlyIfItLosesTwoPackets() {
         double atMostOneLost = Math.pow(0.99, 14) + 14 * 0.01 * Math.pow(0.99, 13);
 
-        assertThat(measureDelayedShare(0.01, 1, 13, ParityPolicy.SHORT_GROUP_SIZE))
+        assertThat(measureDelayedShare(0.01, 1, 13, 2))
                 .isCloseTo(1 - atMostOneLost, Percentage.withPercentage(5));
     }
 
     @Test
+    void twoParityPacketsReplaceAnyTwoPacketsOfAChunk() {
+        double atMostTwoLost = Math.pow(0.97, 27) + 27 * 0.03 * Math.pow(0.97, 26) + 351 * 0.03 * 0.03 * Math.pow(0.97, 25);
+        assertThat(measureDelayedShare(0.03, 1, 25, 2)).isCloseTo(1 - atMostTwoLost, Percentage.withPercentage(5));
+    }
+
+    @Test
     void anyLossDelaysAMessageWithoutParity() {
-        assertThat(measureDelayedShare(0.01, 1, 24, PacketModel.NO_PARITY))
+        assertThat(measureDelayedShare(0.01, 1, 24, 0))
                 .isCloseTo(1 - Math.pow(0.99, 24), Percentage.withPercentage(5));
     }
 
     @Test
     void burstUsuallyTakesLonePacketWithItsCopy() {
-        assertThat(measureDelayedShare(0.03, 3, 1, ParityPolicy.SHORT_GROUP_SIZE))
+        assertThat(measureDelayedShare(0.03, 3, 1, 2))
                 .isCloseTo(0.03 * 2 / 3, Percentage.withPercentage(5));
     }
 
-    /** {@code TransportBenchmark} measured 359 and 480 ms. Without probe timeouts the model gives 112 ms. */
+    /** {@code TransportBenchmark} measured a delay of 250 ms. Without probe timeouts the model gives 112 ms. */
     @Test
     void burstAtTheEndOfChunkCostsSeveralRoundTripsAtP99() {
         SplittableRandom random = new SplittableRandom(1);
         PacketModel.Path path = new PacketModel.Path(0.03, 3, 100_000_000, false);
 
         long[] delaysNanos = IntStream.range(0, SAMPLE_COUNT)
-                .mapToLong(_ -> PacketModel.drawLossDelayNanos(random, path, 24, ParityPolicy.SHORT_GROUP_SIZE))
+                .mapToLong(_ -> PacketModel.drawLossDelayNanos(random, path, 25, 4))
                 .sorted()
                 .toArray();
 
-        assertThat(delaysNanos[SAMPLE_COUNT * 9 / 10]).isBetween(100_000_000L, 120_000_000L);
+        assertThat(delaysNanos[SAMPLE_COUNT * 95 / 100]).isBetween(100_000_000L, 120_000_000L);
         assertThat(delaysNanos[SAMPLE_COUNT * 99 / 100]).isBetween(250_000_000L, 500_000_000L);
     }
 
-    private static double measureDelayedShare(double lossRate, double meanBurstLength, int packetCount, int groupSize) {
+    private static double measureDelayedShare(double lossRate, double meanBurstLength, int packetCount, int rowCount) {
         SplittableRandom random = new SplittableRandom(1);
         PacketModel.Path path = new PacketModel.Path(lossRate, meanBurstLength, 100_000_000, false);
         return IntStream.range(0, SAMPLE_COUNT)
-                .map(_ -> Long.signum(PacketModel.drawLossDelayNanos(random, path, packetCount, groupSize)))
+                .map(_ -> Long.signum(PacketModel.drawLossDelayNanos(random, path, packetCount, rowCount)))
                 .average()
                 .orElseThrow();
     }

@@ -94,8 +94,8 @@ class SimulatedLinkTest {
         network.runFor(Duration.ofSeconds(1));
 
         assertThat(receiver.messages).startsWith(small, CHUNK_MESSAGE, fetched);
-        // 1 MB/s carries 27.4 chunks a second with their packet headers and parity.
-        assertThat(receiver.messages).hasSizeBetween(26, 29);
+        // 1 MB/s carries 26.4 chunks a second with their packet headers and parity.
+        assertThat(receiver.messages).hasSizeBetween(25, 28);
     }
 
     @Test
