@@ -93,13 +93,13 @@ unpack_native_libraries() {
   mv "$staging_directory"/{META-INF/native,"$sqlite_directory"}/* "$build_directory/native"
 }
 
-# Writes client.aot next to zircon.jar. Arguments: the java program, the JAR's directory, a temporary directory.
-# Cached adapter code is specific to one CPU model, and replaying method profiles slows a short command.
+# Writes zircon.aot next to zircon.jar. Arguments: the java program, the JAR's directory, a temporary directory.
+# Cached adapter code is specific to one CPU model.
 record_startup_cache() {
   mkdir "$3/training" &&
     "$1" "${COMMON_JAVA_OPTIONS[@]}" -XX:+UseSerialGC -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
-      -XX:-AOTRecordTraining -XX:AOTCacheOutput="$3/client.aot" -cp "$2/zircon.jar" org.zinder.zircon.cli.StartupTraining "$3/training" &&
-    mv "$3/client.aot" "$2"
+      -XX:AOTCacheOutput="$3/zircon.aot" -cp "$2/zircon.jar" org.zinder.zircon.cli.StartupTraining "$3/training" &&
+    mv "$3/zircon.aot" "$2"
 }
 
 # Keeps the three newest builds. A running process keeps its deleted JAR open.

@@ -132,11 +132,6 @@ public final class EgressScheduler<L, E extends Envelope> {
         return queuedBytes == 0 ? 0 : Rotation.sumQueuedBytes(getQueues(link).values());
     }
 
-    /** The sources whose fetched chunks wait for the uplink. */
-    public int countBackloggedSources() {
-        return getRotation(Priority.FETCH).countSources();
-    }
-
     /** The time that the uplink needs for all fetched chunks that can be sent, and for what precedes them. */
     public long getQueueDelayNanos() {
         return computeDelayNanos(getRotation(Priority.FETCH).sumQueuedBytes());

@@ -22,10 +22,6 @@ final class Rotation<L, E extends Envelope> {
         return queuesBySource.isEmpty();
     }
 
-    int countSources() {
-        return queuesBySource.size();
-    }
-
     FlowQueue<L, E> getFirst() {
         return queuesBySource.sequencedValues().getFirst().element();
     }

@@ -28,9 +28,6 @@ public interface Transport {
     /** The configured or measured upload capacity. */
     int getUplinkBytesPerSecond();
 
-    /** The links whose {@link TrafficClass#FETCH} chunks wait for the uplink. A new chunk waits one turn of each. */
-    int countBackloggedLinks();
-
     /** The time that the uplink needs for the queued {@link TrafficClass#FETCH} chunks of all links. */
     long getQueueDelayNanos();
 

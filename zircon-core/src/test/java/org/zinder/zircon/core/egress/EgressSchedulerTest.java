@@ -33,7 +33,6 @@ class EgressSchedulerTest {
         offerChunks("a1", 2, 1, TrafficClass.FETCH);
         offerChunks("a2", 3, 1, TrafficClass.FETCH);
         offerChunks("b1", 4, 3, TrafficClass.FETCH);
-        assertThat(scheduler.countBackloggedSources()).isEqualTo(2);
         assertThat(sendMessages(100)).containsExactly(1, 4, 3, 4, 2, 4, 1);
     }
 

@@ -144,11 +144,6 @@ public final class LinkFixture {
         }
 
         @Override
-        public int countBackloggedLinks() {
-            return 0;
-        }
-
-        @Override
         public int getUplinkBytesPerSecond() {
             return UPLINK_BYTES_PER_SECOND;
         }

@@ -17,6 +17,9 @@ public final class NodeJvm {
     private static final List<String> INHERITED_PROPERTIES =
             List.of("java.io.tmpdir", "java.library.path", "org.sqlite.lib.path");
 
+    /** Set by {@code bin/zircon}. */
+    private static final String AOT_CACHE_PROPERTY = "zircon.aot.cache";
+
     private NodeJvm() {}
 
     /** Uses this process's runtime and class path. {@code extraOptions}, such as a larger heap, take precedence. */
@@ -28,6 +31,9 @@ public final class NodeJvm {
         INHERITED_PROPERTIES.stream()
                 .filter(name -> System.getProperty(name) != null)
                 .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
+        if (System.getProperty(AOT_CACHE_PROPERTY) instanceof String cacheFile) {
+            command.add("-XX:AOTCache=" + cacheFile);
+        }
         command.addAll(extraOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClassName));
         command.addAll(arguments);

@@ -18,7 +18,6 @@ public final class NodeThreads implements AutoCloseable {
 
     private final EventLoopGroup eventLoops;
     private final ExecutorService diskExecutor;
-    private final ExecutorService heapTrimmer = HeapTrimmer.startIfEnabled();
 
     /** Each node is assigned to one of {@code eventLoopCount} event loops. */
     public NodeThreads(int eventLoopCount) {
@@ -38,7 +37,6 @@ public final class NodeThreads implements AutoCloseable {
 
     @Override
     public void close() {
-        heapTrimmer.close();
         diskExecutor.close();
         eventLoops
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)

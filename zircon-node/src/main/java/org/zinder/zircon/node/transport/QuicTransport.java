@@ -130,11 +130,6 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     @Override
-    public int countBackloggedLinks() {
-        return linkContext.uplink().scheduler.countBackloggedSources();
-    }
-
-    @Override
     public int getUplinkBytesPerSecond() {
         return linkContext.estimator().getBytesPerSecond();
     }

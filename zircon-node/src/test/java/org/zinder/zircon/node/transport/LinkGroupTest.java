@@ -42,7 +42,6 @@ class LinkGroupTest {
                 acceptedReaders.forEach(end -> end.link.send(CHUNK, TrafficClass.FETCH));
                 toVolunteer.link.send(volunteerChunk, TrafficClass.FETCH);
             });
-            assertThat(victim.transport().countBackloggedLinks()).isEqualTo(2);
         });
 
         List<Message> arrivals = volunteer.takeMessages(8 * (READER_LINK_COUNT + 1));

@@ -101,11 +101,6 @@ public final class HostTap {
         }
 
         @Override
-        public int countBackloggedLinks() {
-            return host.transport().countBackloggedLinks();
-        }
-
-        @Override
         public int getUplinkBytesPerSecond() {
             return host.transport().getUplinkBytesPerSecond();
         }

@@ -20,6 +20,7 @@ public record NodeProcess(long pid, String id, String logFile) {
 
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration SHARED_TRIM_INTERVAL = Duration.ofMinutes(1);
+    private static final int MAX_GC_THREADS = 8;
     private static final long MEBIBYTE = 1 << 20;
     private static final long BASE_HEAP_BYTES = 192 * MEBIBYTE;
     private static final long HEAP_BYTES_PER_NODE = 16 * MEBIBYTE;
@@ -78,7 +79,7 @@ public record NodeProcess(long pid, String id, String logFile) {
         return "-D" + ID_PROPERTY + "=" + id;
     }
 
-    /** One node keeps the production options. Many need a larger heap, and a collector with short pauses on it. */
+    /** One node keeps the production options. Many need a larger heap, and more threads to collect it. */
     private static List<String> getMemoryOptions(ClusterSettings settings, int nodeCount) {
         if (nodeCount == 1) {
             return List.of();
@@ -86,13 +87,7 @@ public record NodeProcess(long pid, String id, String logFile) {
         long heapBytes = BASE_HEAP_BYTES + nodeCount * (HEAP_BYTES_PER_NODE + settings.pathCacheBytes());
         long youngBytes = BASE_YOUNG_BYTES + nodeCount * YOUNG_BYTES_PER_NODE;
         return List.of(
-                "-XX:-UseSerialGC",
-                "-XX:+UseG1GC",
-                "-XX:+TieredCompilation",
-                "-XX:CICompilerCount=2",
-                "-Dzircon.heap.trim=false",
-                "-XX:MaxHeapFreeRatio=40",
-                "-XX:MinHeapFreeRatio=20",
+                "-XX:ParallelGCThreads=" + Math.min(MAX_GC_THREADS, Runtime.getRuntime().availableProcessors()),
                 "-XX:TrimNativeHeapInterval=" + SHARED_TRIM_INTERVAL.toMillis(),
                 "-Xmx" + heapBytes / MEBIBYTE + "m",
                 "-Xms" + 2 * youngBytes / MEBIBYTE + "m",

@@ -25,7 +25,10 @@ import org.zinder.zircon.node.runtime.NodeThreads;
  */
 public final class NodeProcessMain {
     private static final Logger logger = LoggerFactory.getLogger(NodeProcessMain.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration START_POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** The shorter interval would take a third of an idle node's CPU time. */
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(500);
 
     /** The launcher writes a process's entries after it has started all processes. */
     private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofMinutes(10);
@@ -102,7 +105,7 @@ public final class NodeProcessMain {
             if (dueNode.isPresent()) {
                 startNode(dueNode.get());
             } else {
-                Thread.sleep(POLL_INTERVAL);
+                Thread.sleep(assignedNodes.stream().allMatch(this::hasAttemptedStart) ? IDLE_POLL_INTERVAL : START_POLL_INTERVAL);
             }
         }
     }

@@ -62,11 +62,6 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
-    public int countBackloggedLinks() {
-        return process.uplink.scheduler.countBackloggedSources();
-    }
-
-    @Override
     public int getUplinkBytesPerSecond() {
         return process.uplink.getPacedBytesPerSecond();
     }

@@ -181,11 +181,6 @@ class OverloadTest {
         }
 
         @Override
-        public int countBackloggedLinks() {
-            return delegate.countBackloggedLinks();
-        }
-
-        @Override
         public long getLagNanos() {
             return overloaded.get() ? Duration.ofMillis(200).toNanos() : 0;
         }
