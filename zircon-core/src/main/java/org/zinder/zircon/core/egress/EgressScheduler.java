@@ -139,7 +139,7 @@ public final class EgressScheduler<L, E extends Envelope> {
 
     /** The time that a fetched chunk would wait if it joined the flow now, and no other message came. */
     public long getQueueDelayNanos(L link, long flowId) {
-        if (queuedBytes == 0) {
+        if (queuedBytes == 0 || sparseFlows.canSkip(sourceOfLink.apply(link), flowId)) {
             return 0;
         }
         int chunkBytes = MessageCodec.MAX_MESSAGE_BYTES;

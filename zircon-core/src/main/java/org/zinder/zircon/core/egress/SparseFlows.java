@@ -21,21 +21,24 @@ final class SparseFlows {
 
     /** Records a queued chunk, and returns whether it may skip the rotation. */
     boolean recordChunk(TrafficSource source, long flowId) {
-        // A short backlog delays nobody for long.
-        boolean skips = newestFirst.size() >= MIN_SKIP_DISTANCE;
-        int distance = 0;
-        for (Arrival arrival : newestFirst) {
-            boolean skippedRecently = distance++ < MIN_SKIP_DISTANCE && arrival.skipped;
-            if ((arrival.flowId == flowId || skippedRecently) && arrival.source.equals(source)) {
-                skips = false;
-                break;
-            }
-        }
+        boolean skips = canSkip(source, flowId);
         newestFirst.addFirst(new Arrival(source, flowId, skips));
         if (newestFirst.size() > RECENT_CHUNK_COUNT) {
             newestFirst.removeLast();
         }
         return skips;
+    }
+
+    boolean canSkip(TrafficSource source, long flowId) {
+        int distance = 0;
+        for (Arrival arrival : newestFirst) {
+            boolean skippedRecently = distance++ < MIN_SKIP_DISTANCE && arrival.skipped;
+            if ((arrival.flowId == flowId || skippedRecently) && arrival.source.equals(source)) {
+                return false;
+            }
+        }
+        // A short backlog delays nobody for long.
+        return newestFirst.size() >= MIN_SKIP_DISTANCE;
     }
 
     /** The backlog has ended. */

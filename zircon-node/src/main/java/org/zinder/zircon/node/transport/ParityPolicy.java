@@ -16,6 +16,9 @@ public final class ParityPolicy {
     /** The chunks in a row that get the most parity. */
     static final int BURST_CHUNKS = 4;
 
+    /** The chunks in a row that get parity on a link to a slow peer: more than one link carries of a 7 MB document. */
+    static final int BUDGET_CHUNKS = 90;
+
     private static final double CHUNKS_PER_SECOND = 1;
     public static final int SUSTAINED_ROW_COUNT = 2;
 
@@ -26,7 +29,7 @@ public final class ParityPolicy {
     private boolean isRemoteSlow;
 
     public ParityPolicy(LongSupplier nanoClock) {
-        this.budget = new TokenBucket(nanoClock, BURST_CHUNKS * Chunk.SIZE_BYTES, CHUNKS_PER_SECOND * Chunk.SIZE_BYTES);
+        this.budget = new TokenBucket(nanoClock, BUDGET_CHUNKS * Chunk.SIZE_BYTES, CHUNKS_PER_SECOND * Chunk.SIZE_BYTES);
     }
 
     /** The parity datagrams of a group of {@code memberCount}, if a full group has {@code rowCount}. */
@@ -40,13 +43,14 @@ public final class ParityPolicy {
 
     /** The parity datagrams of the next full group, while {@code backlogBytes} wait for the node's uplink. */
     public int selectRowCount(long backlogBytes) {
-        if (backlogBytes <= MAX_IDLE_BACKLOG_BYTES && budget.getTokens() >= Chunk.SIZE_BYTES) {
+        double remainingChunks = budget.getTokens() / Chunk.SIZE_BYTES;
+        if (backlogBytes <= MAX_IDLE_BACKLOG_BYTES && remainingChunks > BUDGET_CHUNKS - BURST_CHUNKS) {
             return ParityCode.MAX_ROW_COUNT;
         }
-        return isRemoteSlow ? 0 : SUSTAINED_ROW_COUNT;
+        return isRemoteSlow && remainingChunks < 1 ? 0 : SUSTAINED_ROW_COUNT;
     }
 
-    /** The budget has no debt, so it recovers within seconds of a long transfer's end. */
+    /** The budget has no debt, so its recovery starts when a long transfer ends. */
     public void recordSentBytes(int sizeBytes) {
         budget.consume(Math.min(sizeBytes, (long) budget.getTokens()));
     }

@@ -35,7 +35,7 @@ class ParityPolicyTest {
             policy.recordSentBytes(Chunk.SIZE_BYTES);
         }
 
-        clockNanos.set(TimeUnit.SECONDS.toNanos(2));
+        clockNanos.set(TimeUnit.SECONDS.toNanos(ParityPolicy.BUDGET_CHUNKS));
         assertThat(policy.selectRowCount(0)).isEqualTo(4);
         assertThat(policy.selectRowCount(1 << 20)).isEqualTo(2);
     }
@@ -46,7 +46,7 @@ class ParityPolicyTest {
         long parityBytes = measureParityBytes(true);
         long refillSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + 2;
 
-        assertThat(parityBytes).isBetween(1L, (ParityPolicy.BURST_CHUNKS + refillSeconds) * ParityCode.MAX_ROW_COUNT * 1452);
+        assertThat(parityBytes).isBetween(ParityPolicy.BUDGET_CHUNKS * 1452L, (ParityPolicy.BUDGET_CHUNKS + refillSeconds) * 3 * 1452);
     }
 
     @Test
