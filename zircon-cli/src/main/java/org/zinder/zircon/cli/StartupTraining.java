@@ -37,7 +37,8 @@ final class StartupTraining {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
     /** With a delay and losses, because local links skip pacing and parity. */
-    private static final NodeConditions CONDITIONS = new NodeConditions(0, 0, 12_500_000, 12_500_000, 0.01, 1, NatKind.NONE);
+    private static final NodeConditions CONDITIONS =
+            new NodeConditions(0, 0, 12_500_000, 12_500_000, 0.01, 1, NatKind.NONE);
 
     private final Path directory;
     private final Authority authority;
@@ -70,8 +71,15 @@ final class StartupTraining {
     }
 
     private void startNode(int index, InetSocketAddress address) throws IOException {
-        NodeConfig config = new NodeConfig(getDataDirectory(index), writeInvite(Role.PUBLISHER, index), address, ANY_PORT, STORAGE_BYTES, NodeConfig.NO_UPLOAD_LIMIT);
-        DatagramImpairment impairment = new DatagramImpairment(NetworkProfile.REFERENCE, CONDITIONS, _ -> CONDITIONS, _ -> false, index);
+        NodeConfig config = new NodeConfig(
+                getDataDirectory(index),
+                writeInvite(Role.PUBLISHER, index),
+                address,
+                ANY_PORT,
+                STORAGE_BYTES,
+                NodeConfig.NO_UPLOAD_LIMIT);
+        DatagramImpairment impairment =
+                new DatagramImpairment(NetworkProfile.REFERENCE, CONDITIONS, _ -> CONDITIONS, _ -> false, index);
         nodes.add(ZirconNode.start(config, threads, new NodeHooks(List.of(impairment), UnaryOperator.identity())));
     }
 
@@ -79,7 +87,8 @@ final class StartupTraining {
         long startNanos = System.nanoTime();
         while (!nodes.stream().allMatch(node -> node.getStatus().ready())) {
             if (System.nanoTime() - startNanos > JOIN_TIMEOUT.toNanos()) {
-                throw new IllegalStateException("the training network is not ready after " + JOIN_TIMEOUT.toSeconds() + " s");
+                throw new IllegalStateException(
+                        "the training network is not ready after " + JOIN_TIMEOUT.toSeconds() + " s");
             }
             Thread.sleep(POLL_INTERVAL);
         }
@@ -93,7 +102,12 @@ final class StartupTraining {
         String fileLink = runCommand("put", dataOption, file.toString());
 
         runCommand("get", dataOption, collectionLink, "--output=" + directory.resolve("collection.copy"));
-        runCommand("get", "--data-dir=" + getDataDirectory(NODE_COUNT), "--invite=" + writeInvite(Role.READER, NODE_COUNT), fileLink, "--output=" + directory.resolve("file.copy"));
+        runCommand(
+                "get",
+                "--data-dir=" + getDataDirectory(NODE_COUNT),
+                "--invite=" + writeInvite(Role.READER, NODE_COUNT),
+                fileLink,
+                "--output=" + directory.resolve("file.copy"));
         runCommand("--help");
     }
 

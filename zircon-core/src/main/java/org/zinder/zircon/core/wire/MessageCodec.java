@@ -100,7 +100,8 @@ public final class MessageCodec {
             case RESPONSE ->
                 new Message.Response(
                         reader.readInt(), reader.readOrElse(AnswerCodec::readAnswer, FetchResult.RETRY_LATER));
-            case TUNNEL_FRAME -> new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaqueView());
+            case TUNNEL_FRAME ->
+                new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaqueView());
             case CONTACT_NOTICE -> ContactCodec.readNotice(reader);
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
             case TUNNEL_CANCEL -> new Message.TunnelCancel(reader.readInt());

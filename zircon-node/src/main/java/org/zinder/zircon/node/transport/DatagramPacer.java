@@ -20,6 +20,7 @@ final class DatagramPacer {
 
     /** What fits one datagram besides the headers of QUIC and an acknowledgement. */
     private static final int MIN_SLICE_BYTES = ParityCode.MAX_DATAGRAM_BYTES - 60;
+
     private static final int MAX_SLICE_BYTES = 64 << 10;
     private static final long MIN_TIMER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final double MAX_QUEUE_SECONDS = 0.5;
@@ -53,6 +54,7 @@ final class DatagramPacer {
 
     void setRate(long bytesPerSecond) {
         sliceBytes = Math.clamp((long) (bytesPerSecond * SLICE_SECONDS), MIN_SLICE_BYTES, MAX_SLICE_BYTES);
+        sliceBytes -= sliceBytes % MIN_SLICE_BYTES;
         queueLimitBytes = Math.max(MIN_QUEUE_LIMIT_BYTES, (long) (bytesPerSecond * MAX_QUEUE_SECONDS));
         bucket.configure(Math.max(MIN_SLICE_BYTES, bytesPerSecond * BURST_SECONDS), (double) bytesPerSecond);
     }

@@ -120,14 +120,18 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         for (byte[] restored : decoded == null ? List.<byte[]>of() : parityDecoder.addParity(decoded)) {
             // This check keeps a forged parity datagram from bypassing admission.
             if (ConnectionIds.readDestinationId(Unpooled.wrappedBuffer(restored)) == connection.getId()) {
-                codecs.read(connection, context.alloc().directBuffer(restored.length).writeBytes(restored), parity.sender());
+                codecs.read(
+                        connection,
+                        context.alloc().directBuffer(restored.length).writeBytes(restored),
+                        parity.sender());
             }
         }
     }
 
     private void deliver(Connection connection, DatagramPacket packet) {
         // The codec decrypts in place, so the datagram is copied first.
-        if (!connection.isLocal() && ParityDatagram.isMemberLength(packet.content().readableBytes())) {
+        if (!connection.isLocal()
+                && ParityDatagram.isMemberLength(packet.content().readableBytes())) {
             parityDecoder.addMember(connection.getId(), packet.content());
         }
         codecs.read(connection, packet.content().retain(), packet.sender());

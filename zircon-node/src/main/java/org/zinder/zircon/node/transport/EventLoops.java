@@ -20,9 +20,7 @@ public final class EventLoops {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 threadFactory,
-                Epoll.isAvailable()
-                        ? EpollIoHandler.newFactory()
-                        : NioIoHandler.newFactory());
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     static Class<? extends DatagramChannel> getDatagramChannelType(EventLoop eventLoop) {

@@ -10,5 +10,5 @@ record LinkContext(
         MemberTrustManager trustManager,
         UplinkEstimator estimator,
         LivenessMonitor monitor,
- ReadModerator readModerator,
+        ReadModerator readModerator,
         FailureLog failures) {}

@@ -75,7 +75,7 @@ final class LinkWriter {
         FrameDecoder.writeFrame(first.message(), first.sizeBytes(), frames);
         while (queue.hasWaitingMessage() && frames.readableBytes() < MIN_BATCH_BYTES) {
             QueuedMessage next = queue.takeMessage();
-FrameDecoder.writeFrame(next.message(), next.sizeBytes(), frames);
+            FrameDecoder.writeFrame(next.message(), next.sizeBytes(), frames);
         }
         return batch;
     }

@@ -44,8 +44,9 @@ final class PacketTrain {
             return OptionalInt.empty();
         }
         trainId = -1;
-        return receivedCount < MIN_RECEIVED_PROBES || nowNanos - startNanos + TIMER_SLACK_NANOS < eventLoopLagNanos
- || maxGapNanos > TIMER_SLACK_NANOS + MAX_GAP_SPACINGS * computeSpacingSeconds() * 1e9
+        return receivedCount < MIN_RECEIVED_PROBES
+                        || nowNanos - startNanos + TIMER_SLACK_NANOS < eventLoopLagNanos
+                        || maxGapNanos > TIMER_SLACK_NANOS + MAX_GAP_SPACINGS * computeSpacingSeconds() * 1e9
                 ? OptionalInt.empty()
                 : OptionalInt.of((int) (DatagramFrame.Probe.WIRE_BYTES / Math.max(1e-9, computeSpacingSeconds())));
     }

@@ -119,7 +119,9 @@ final class ParityCode {
 
     private static void addMultiple(byte[] sum, byte[] vector, int factor) {
         for (int index = 0; index < vector.length; index++) {
-            sum[index] ^= factor == 1 ? vector[index] : (byte) GaloisField.multiply(factor, Byte.toUnsignedInt(vector[index]));
+            sum[index] ^= factor == 1
+                    ? vector[index]
+                    : (byte) GaloisField.multiply(factor, Byte.toUnsignedInt(vector[index]));
         }
     }
 

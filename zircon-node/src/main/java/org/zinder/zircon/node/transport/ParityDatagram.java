@@ -45,7 +45,8 @@ record ParityDatagram(long destinationId, int rowIndex, List<Short> memberTags, 
         long destinationId = input.readLong();
         int rowIndex = input.readUnsignedByte();
         int memberCount = input.readUnsignedByte();
-        if (rowIndex >= ParityCode.MAX_ROW_COUNT || memberCount > ParityPolicy.MAX_GROUP_SIZE
+        if (rowIndex >= ParityCode.MAX_ROW_COUNT
+                || memberCount > ParityPolicy.MAX_GROUP_SIZE
                 || !isMemberLength(input.readableBytes() - memberCount * Short.BYTES - ParityCode.LENGTH_BYTES)) {
             return null;
         }

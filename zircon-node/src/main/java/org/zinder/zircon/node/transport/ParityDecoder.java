@@ -73,7 +73,8 @@ final class ParityDecoder {
         for (byte[] shard : shards) {
             int lengthBytes = ByteBuffer.wrap(shard).getShort();
             if (ParityDatagram.isMemberLength(lengthBytes)) {
-                datagrams.add(Arrays.copyOfRange(shard, ParityCode.LENGTH_BYTES, ParityCode.LENGTH_BYTES + lengthBytes));
+                datagrams.add(
+                        Arrays.copyOfRange(shard, ParityCode.LENGTH_BYTES, ParityCode.LENGTH_BYTES + lengthBytes));
             }
         }
         return datagrams;

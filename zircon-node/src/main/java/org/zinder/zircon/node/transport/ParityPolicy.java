@@ -29,7 +29,8 @@ public final class ParityPolicy {
     private boolean isRemoteSlow;
 
     public ParityPolicy(LongSupplier nanoClock) {
-        this.budget = new TokenBucket(nanoClock, BUDGET_CHUNKS * Chunk.SIZE_BYTES, CHUNKS_PER_SECOND * Chunk.SIZE_BYTES);
+        this.budget =
+                new TokenBucket(nanoClock, BUDGET_CHUNKS * Chunk.SIZE_BYTES, CHUNKS_PER_SECOND * Chunk.SIZE_BYTES);
     }
 
     /** The parity datagrams of a group of {@code memberCount}, if a full group has {@code rowCount}. */

@@ -76,7 +76,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 trustManager,
                 estimator,
                 new LivenessMonitor(connections, System.nanoTime(), System.currentTimeMillis()),
-                new ReadModerator(socket), new FailureLog());
+                new ReadModerator(socket),
+                new FailureLog());
         this.router = new DatagramRouter(linkContext, codecs, admission, meter);
         pipeline.addLast(linkContext.readModerator(), redundancy, router);
         codecs.install(

@@ -69,7 +69,8 @@ final class ReadModerator extends ChannelInboundHandlerAdapter {
 
         long nowNanos = getNanoTime();
         long bufferNanos = (nowNanos - pauseStartNanos) * MAX_BUFFERED_DATAGRAMS / Math.max(1, datagramCount);
-        long pauseNanos = Math.min(Collections.min(remainingNanosByConnectionId.values()), Math.min(bufferNanos, MAX_PAUSE_NANOS));
+        long pauseNanos = Math.min(
+                Collections.min(remainingNanosByConnectionId.values()), Math.min(bufferNanos, MAX_PAUSE_NANOS));
         remainingNanosByConnectionId.clear();
         if (pauseNanos >= MIN_PAUSE_NANOS && nowNanos - suspensionEndNanos >= 0) {
             pauseStartNanos = nowNanos;
@@ -83,7 +84,8 @@ final class ReadModerator extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ReadPause(long nanos)) {
             socket.config().setAutoRead(false);
-            var unused = context.executor().schedule(() -> socket.config().setAutoRead(true), nanos, TimeUnit.NANOSECONDS);
+            var unused =
+                    context.executor().schedule(() -> socket.config().setAutoRead(true), nanos, TimeUnit.NANOSECONDS);
         } else {
             context.fireUserEventTriggered(event);
         }

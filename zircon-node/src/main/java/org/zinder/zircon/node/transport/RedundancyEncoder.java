@@ -77,7 +77,8 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
 
     /** Ends the link's group, unless more datagrams of a message are about to follow. */
     void finishGroup(Connection connection) {
-        if (connection.redundancy.openGroup instanceof ParityGroup group && !connection.redundancy.hasUnfinishedMessage) {
+        if (connection.redundancy.openGroup instanceof ParityGroup group
+                && !connection.redundancy.hasUnfinishedMessage) {
             writeParity(connection, group);
         }
     }

@@ -7,7 +7,8 @@ final class RedundancyState {
     final ParityPolicy policy = new ParityPolicy(System::nanoTime);
 
     /** Null between groups, so that an idle connection holds no buffer. */
-    @Nullable ParityGroup openGroup;
+    @Nullable
+    ParityGroup openGroup;
 
     /** Small datagrams are sent twice until the next flush. */
     boolean isDuplicationRequested;

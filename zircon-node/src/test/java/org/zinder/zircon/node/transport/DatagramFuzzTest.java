@@ -25,7 +25,8 @@ class DatagramFuzzTest implements FuzzTarget {
     public List<byte[]> createSeeds() {
         ParityGroup group = new ParityGroup(1);
         group.add(Unpooled.wrappedBuffer(new byte[300]));
-        group.add(Unpooled.wrappedBuffer(new byte[ParityDatagram.MIN_MEMBER_BYTES]).setByte(40, 1));
+        group.add(Unpooled.wrappedBuffer(new byte[ParityDatagram.MIN_MEMBER_BYTES])
+                .setByte(40, 1));
         return List.of(
                 ByteBuffer.allocate(1200)
                         .put((byte) 0xc0)

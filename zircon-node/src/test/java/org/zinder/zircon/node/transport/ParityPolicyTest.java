@@ -46,7 +46,8 @@ class ParityPolicyTest {
         long parityBytes = measureParityBytes(true);
         long refillSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + 2;
 
-        assertThat(parityBytes).isBetween(ParityPolicy.BUDGET_CHUNKS * 1452L, (ParityPolicy.BUDGET_CHUNKS + refillSeconds) * 3 * 1452);
+        assertThat(parityBytes)
+                .isBetween(ParityPolicy.BUDGET_CHUNKS * 1452L, (ParityPolicy.BUDGET_CHUNKS + refillSeconds) * 3 * 1452);
     }
 
     @Test
@@ -54,7 +55,7 @@ class ParityPolicyTest {
         assertThat(measureParityBytes(false)).isGreaterThan(400L * ParityPolicy.SUSTAINED_ROW_COUNT * 1200);
     }
 
-    /** Four datagrams of the chunk are lost, and so is every datagram after its parity. The upload limit rules out trains. */
+    /** Four datagrams of the chunk are lost, and so is every datagram after its parity. */
     @Test
     void chunkThatLosesABurstArrivesWithoutARetransmission() throws Exception {
         AtomicBoolean isLossy = new AtomicBoolean();
@@ -71,7 +72,7 @@ class ParityPolicyTest {
         });
         try (TestNetwork network = new TestNetwork()) {
             Node receiver = network.startNode(burstLoss);
-            LinkEnd local = network.connect(network.startNode(TestNetwork.ANY_PORT, TransportOptions.DEFAULTS.withUploadLimit(140_000).withDatagramHandlers(List.of(new InboundDelay()))), receiver);
+            LinkEnd local = network.connect(network.startNode(new InboundDelay()), receiver);
             LinkEnd remote = take(receiver.accepted());
             // These round trips complete the discovery of the path's MTU, after which a chunk is one group.
             for (int round = 0; round < 5; round++) {
@@ -93,7 +94,8 @@ class ParityPolicyTest {
     void acknowledgementOfARepeatedKeepaliveIsSentTwice() throws Exception {
         AtomicBoolean isCutOff = new AtomicBoolean();
         BlockingQueue<String> lostDatagrams = new LinkedBlockingQueue<>();
-        DatagramFilter loss = new DatagramFilter(datagram -> !isCutOff.get() || !lostDatagrams.add(ByteBufUtil.hexDump(datagram)));
+        DatagramFilter loss =
+                new DatagramFilter(datagram -> !isCutOff.get() || !lostDatagrams.add(ByteBufUtil.hexDump(datagram)));
         try (TestNetwork network = new TestNetwork()) {
             LinkEnd local = network.connect(network.startNode(loss), network.startNode(new InboundDelay()));
             isCutOff.set(true);
@@ -102,7 +104,9 @@ class ParityPolicyTest {
         }
 
         List<String> lost = List.copyOf(lostDatagrams);
-        assertThat(Set.copyOf(lost)).filteredOn(datagram -> Collections.frequency(lost, datagram) == 2).hasSizeGreaterThan(3);
+        assertThat(Set.copyOf(lost))
+                .filteredOn(datagram -> Collections.frequency(lost, datagram) == 2)
+                .hasSizeGreaterThan(3);
     }
 
     /** Sends 400 chunks on one link. */

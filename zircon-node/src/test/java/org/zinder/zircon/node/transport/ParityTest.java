@@ -21,7 +21,10 @@ class ParityTest {
 
     /** {@code burstStart} counts the members and then the parity datagrams. */
     @Property(tries = 500, seed = "1")
-    void burstOfAsManyLossesAsParityDatagramsIsRestored(@ForAll long seed, @ForAll @IntRange(min = 1, max = ParityPolicy.MAX_GROUP_SIZE) int memberCount, @ForAll @IntRange(min = 1, max = ParityCode.MAX_ROW_COUNT) int rowCount) {
+    void burstOfAsManyLossesAsParityDatagramsIsRestored(
+            @ForAll long seed,
+            @ForAll @IntRange(min = 1, max = ParityPolicy.MAX_GROUP_SIZE) int memberCount,
+            @ForAll @IntRange(min = 1, max = ParityCode.MAX_ROW_COUNT) int rowCount) {
         Random random = new Random(seed);
         List<ByteBuf> sent = createGroup(random, memberCount, rowCount);
         int burstStart = random.nextInt(memberCount + 1);
@@ -41,7 +44,11 @@ class ParityTest {
             members.addAll(group.subList(0, 25));
             group.remove(random.nextInt(27));
             group.remove(random.nextInt(26));
-            group.forEach(datagram -> received.add(ParityDatagram.isParity(datagram) ? received.size() : random.nextInt(Math.min(20, received.size() + 1)), datagram));
+            group.forEach(datagram -> received.add(
+                    ParityDatagram.isParity(datagram)
+                            ? received.size()
+                            : random.nextInt(Math.min(20, received.size() + 1)),
+                    datagram));
         }
 
         assertThat(decode(received)).containsExactlyInAnyOrderElementsOf(members);
@@ -69,12 +76,14 @@ class ParityTest {
         group.add(Unpooled.buffer().writeByte(0x41).writeZero(511).setShort(40, 0xccdd));
         ByteBuf parity = encode(group.createParity(CONNECTION_ID).getFirst());
 
-        assertThat(ByteBufUtil.hexDump(parity, 0, 19)).isEqualTo("01" + "0102030405060700" + "0002" + "aabbccdd" + "0300" + "0e00");
+        assertThat(ByteBufUtil.hexDump(parity, 0, 19))
+                .isEqualTo("01" + "0102030405060700" + "0002" + "aabbccdd" + "0300" + "0e00");
         assertThat(ConnectionIds.readDestinationId(parity)).isEqualTo(CONNECTION_ID);
         while (!group.isFull()) {
             group.add(Unpooled.buffer().writeZero(ParityCode.MAX_DATAGRAM_BYTES));
         }
-        assertThat(encode(group.createParity(CONNECTION_ID).getFirst()).readableBytes()).isLessThanOrEqualTo(1452);
+        assertThat(encode(group.createParity(CONNECTION_ID).getFirst()).readableBytes())
+                .isLessThanOrEqualTo(1452);
     }
 
     /** Members with distinct tags, followed by their parity. */
@@ -104,7 +113,8 @@ class ParityTest {
         List<ByteBuf> members = new ArrayList<>();
         for (ByteBuf datagram : received) {
             if (ParityDatagram.isParity(datagram)) {
-                decoder.addParity(ParityDatagram.decode(datagram)).forEach(bytes -> members.add(Unpooled.wrappedBuffer(bytes)));
+                decoder.addParity(ParityDatagram.decode(datagram))
+                        .forEach(bytes -> members.add(Unpooled.wrappedBuffer(bytes)));
             } else {
                 decoder.addMember(CONNECTION_ID, datagram);
                 members.add(datagram);

@@ -25,7 +25,8 @@ class ProbeTimingTest {
         PacketTrain train = new PacketTrain();
         for (int index = 0; index < 10; index++) {
             long arrivalNanos = index * 480_000L + (index >= firstLateIndex ? 15_000_000 : 0);
-            assertThat(train.recordProbe(new DatagramFrame.Probe(1, 9 - index), arrivalNanos, 0)).isEmpty();
+            assertThat(train.recordProbe(new DatagramFrame.Probe(1, 9 - index), arrivalNanos, 0))
+                    .isEmpty();
         }
     }
 
@@ -37,7 +38,8 @@ class ProbeTimingTest {
         ChannelHandler endlessBatch = new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
-                boolean isMalformedFrame = receiver.isDone() && ((DatagramPacket) message).content().readableBytes() / 100 == 7;
+                boolean isMalformedFrame = receiver.isDone()
+                        && ((DatagramPacket) message).content().readableBytes() / 100 == 7;
                 context.fireChannelRead(message);
                 if (isMalformedFrame) {
                     isClosedAfterRead.complete(receiver.join().isClosed());
@@ -59,7 +61,10 @@ class ProbeTimingTest {
             network.run(() -> {
                 receiver.complete(remote.getConnection());
                 sender.sendFrames(List.of(new DatagramFrame.Probe(1, 2), new DatagramFrame.Probe(1, 1)));
-                var unused = sender.getChannel().writeAndFlush(Unpooled.buffer().writeByte(DatagramFrame.PROBE_TYPE).writeZero(700));
+                var unused = sender.getChannel()
+                        .writeAndFlush(Unpooled.buffer()
+                                .writeByte(DatagramFrame.PROBE_TYPE)
+                                .writeZero(700));
             });
 
             assertThat(await(isClosedAfterRead)).isTrue();

@@ -87,7 +87,8 @@ public record NodeProcess(long pid, String id, String logFile) {
         long heapBytes = BASE_HEAP_BYTES + nodeCount * (HEAP_BYTES_PER_NODE + settings.pathCacheBytes());
         long youngBytes = BASE_YOUNG_BYTES + nodeCount * YOUNG_BYTES_PER_NODE;
         return List.of(
-                "-XX:ParallelGCThreads=" + Math.min(MAX_GC_THREADS, Runtime.getRuntime().availableProcessors()),
+                "-XX:ParallelGCThreads="
+                        + Math.min(MAX_GC_THREADS, Runtime.getRuntime().availableProcessors()),
                 "-XX:TrimNativeHeapInterval=" + SHARED_TRIM_INTERVAL.toMillis(),
                 "-Xmx" + heapBytes / MEBIBYTE + "m",
                 "-Xms" + 2 * youngBytes / MEBIBYTE + "m",

@@ -105,7 +105,10 @@ public final class NodeProcessMain {
             if (dueNode.isPresent()) {
                 startNode(dueNode.get());
             } else {
-                Thread.sleep(assignedNodes.stream().allMatch(this::hasAttemptedStart) ? IDLE_POLL_INTERVAL : START_POLL_INTERVAL);
+                Thread.sleep(
+                        assignedNodes.stream().allMatch(this::hasAttemptedStart)
+                                ? IDLE_POLL_INTERVAL
+                                : START_POLL_INTERVAL);
             }
         }
     }

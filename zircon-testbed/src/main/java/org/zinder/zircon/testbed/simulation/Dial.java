@@ -123,7 +123,8 @@ final class Dial extends Event {
         NodeConditions conditions = receiver.getConditions();
         PacketModel.Path path =
                 new PacketModel.Path(conditions.lossRate(), conditions.meanLossBurstLength(), roundTripNanos, false);
-        return PacketModel.drawLossDelayNanos(acceptor.networkRandom, path, packetCount, ParityPolicy.SUSTAINED_ROW_COUNT);
+        return PacketModel.drawLossDelayNanos(
+                acceptor.networkRandom, path, packetCount, ParityPolicy.SUSTAINED_ROW_COUNT);
     }
 
     private void scheduleAtTarget(long delayNanos) {

@@ -31,7 +31,8 @@ final class PacketModel {
     }
 
     private static int getParityBytes(int sizeBytes, int rowCount) {
-        return ParityPolicy.scaleRowCount(rowCount, getPacketCount(sizeBytes)) * (Math.min(sizeBytes, PAYLOAD_BYTES) + OVERHEAD_BYTES);
+        return ParityPolicy.scaleRowCount(rowCount, getPacketCount(sizeBytes))
+                * (Math.min(sizeBytes, PAYLOAD_BYTES) + OVERHEAD_BYTES);
     }
 
     /**

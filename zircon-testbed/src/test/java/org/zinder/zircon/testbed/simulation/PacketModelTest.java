@@ -14,26 +14,24 @@ class PacketModelTest {
     void independentLossDelaysGroupOnlyIfItLosesTwoPackets() {
         double atMostOneLost = Math.pow(0.99, 14) + 14 * 0.01 * Math.pow(0.99, 13);
 
-        assertThat(measureDelayedShare(0.01, 1, 13, 2))
-                .isCloseTo(1 - atMostOneLost, Percentage.withPercentage(5));
+        assertThat(measureDelayedShare(0.01, 1, 13, 2)).isCloseTo(1 - atMostOneLost, Percentage.withPercentage(5));
     }
 
     @Test
     void twoParityPacketsReplaceAnyTwoPacketsOfAChunk() {
-        double atMostTwoLost = Math.pow(0.97, 27) + 27 * 0.03 * Math.pow(0.97, 26) + 351 * 0.03 * 0.03 * Math.pow(0.97, 25);
+        double atMostTwoLost =
+                Math.pow(0.97, 27) + 27 * 0.03 * Math.pow(0.97, 26) + 351 * 0.03 * 0.03 * Math.pow(0.97, 25);
         assertThat(measureDelayedShare(0.03, 1, 25, 2)).isCloseTo(1 - atMostTwoLost, Percentage.withPercentage(5));
     }
 
     @Test
     void anyLossDelaysAMessageWithoutParity() {
-        assertThat(measureDelayedShare(0.01, 1, 24, 0))
-                .isCloseTo(1 - Math.pow(0.99, 24), Percentage.withPercentage(5));
+        assertThat(measureDelayedShare(0.01, 1, 24, 0)).isCloseTo(1 - Math.pow(0.99, 24), Percentage.withPercentage(5));
     }
 
     @Test
     void burstUsuallyTakesLonePacketWithItsCopy() {
-        assertThat(measureDelayedShare(0.03, 3, 1, 2))
-                .isCloseTo(0.03 * 2 / 3, Percentage.withPercentage(5));
+        assertThat(measureDelayedShare(0.03, 3, 1, 2)).isCloseTo(0.03 * 2 / 3, Percentage.withPercentage(5));
     }
 
     /** {@code TransportBenchmark} measured a delay of 250 ms. Without probe timeouts the model gives 112 ms. */
