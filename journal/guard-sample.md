@@ -53,7 +53,8 @@ had 32 clients, against 48 without a rule: nodes that have just joined answer wi
 median. Counting missing candidates as unloaded gives 16 to 20 (three seeds).
 
 The redraw after growth ignores the bound. With it, everybody avoided the first nodes at once, and those behind NAT were left
-with 3 clients instead of 6.
+with 3 clients instead of 6. So does a draw after a failed one: the audit on 16 `mixed` nodes found a volunteer that could
+reach only one node of its color, which had 12 clients, and so never got a guard.
 
 ## The simulator's start
 

@@ -258,7 +258,8 @@ final class GuardSet {
         while (openDrawCount < Math.min(missingCount, capacity)
                 && !scheduleIfPending(drawAtNanos - host.scheduler().getNanoTime())) {
             openDrawCount++;
-            source.drawGuard(selectFirstHop(), true, this::isDrawable, this::onDrawn);
+            // In a small network the only nodes that this one can reach may all exceed the load bound.
+            source.drawGuard(selectFirstHop(), !lastDrawFailed, this::isDrawable, this::onDrawn);
         }
     }
 

@@ -17,12 +17,15 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.impairment.NodeConditions;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -103,6 +106,24 @@ class TunnelTest {
                     .flatMap(node -> node.listSavedGuards().stream())
                     .collect(Collectors.groupingBy(Contact::id, Collectors.counting()));
             assertThat(Collections.max(clientCounts.values())).isLessThan(24);
+        }
+    }
+
+    @Test
+    void loadBoundYieldsWhenOnlyOneGuardIsReachable() {
+        try (SimulatedNetwork network = Networks.startNetwork(5, NetworkProfile.REFERENCE, 16)) {
+            Stream.of(4, 8, 12).map(network.getNodes()::get).forEach(SimulatedNode::stop);
+            NodeConditions conditions =
+                    network.getNodes().getFirst().getConditions().withNat(NatKind.SYMMETRIC);
+            for (int count = 0; count < 14; count++) {
+                SimulatedNode volunteer = network.createNode(
+                        new Member(new NodeId(network.getRandom().nextLong(), 0), Role.VOLUNTEER, Color.RED),
+                        conditions);
+                volunteer.start();
+                assertThat(network.runUntil(() -> Networks.getStatus(volunteer).ready(), Networks.JOIN_TIMEOUT))
+                        .as("%s", volunteer)
+                        .isTrue();
+            }
         }
     }
 
