@@ -12,7 +12,7 @@ final class Attempt {
     final KeyPath path;
 
     final long sentAtNanos;
-    /** When the answer would arrive if nothing queued. */
+    /** When the answer would arrive if nothing queued, or for an insert when its receipt is due. */
     final long readyAtNanos;
 
     /** When the answer is expected, by the latest {@link Forecast}. */

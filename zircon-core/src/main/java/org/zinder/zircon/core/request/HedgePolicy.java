@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ final class HedgePolicy {
     private static final int DUPLICATE_BURST = 64;
     private static final int DUPLICATES_PER_SECOND = 10;
 
-    /** An insert or a count is repeated when it is this much slower than expected. */
+    /** An insert or a count is repeated after twice its expected time and this much. */
     private static final long SLACK_NANOS = Duration.ofMillis(700).toNanos();
 
     private final TokenBucket budget;
@@ -53,12 +52,14 @@ final class HedgePolicy {
     }
 
     void sendDuplicates(Collection<Request> requests, Forecast forecast, Sender sender) {
+        Set<RequestGroup> unsentGroups = requests.stream()
+                .filter(request -> request.attemptCount == 0 && !request.isUrgent())
+                .map(request -> request.group)
+                .collect(Collectors.toSet());
+        Set<Object> backloggedFlows =
+                unsentGroups.stream().map(group -> group.flow).collect(Collectors.toSet());
         Map<RequestGroup, List<Request>> fetchesByGroup = new LinkedHashMap<>();
-        Set<RequestGroup> unsentGroups = new HashSet<>();
         for (Request request : requests) {
-            if (request.attemptCount == 0) {
-                unsentGroups.add(request.group);
-            }
             if (request.openAttempts.isEmpty() || request.retryAtNanos > forecast.nowNanos) {
                 continue;
             }
@@ -66,21 +67,16 @@ final class HedgePolicy {
                 fetchesByGroup
                         .computeIfAbsent(request.group, _ -> new ArrayList<>())
                         .add(request);
-            } else if (isOverdue(request, forecast.nowNanos)) {
+            } else if (isOverdue(request, backloggedFlows.contains(request.group.flow), forecast.nowNanos)) {
                 sender.trySend(request, Long.MAX_VALUE);
             }
         }
-        Set<Object> backloggedFlows =
-                unsentGroups.stream().map(group -> group.flow).collect(Collectors.toSet());
         fetchesByGroup.forEach((group, fetches) -> {
             // A spare request that has not been sent is worth more than a duplicate.
             double toleratedShare = unsentGroups.contains(group) ? 1 : TOLERATED_SPARE_SHARE;
+            long minGainNanos = backloggedFlows.contains(group.flow) ? MIN_BACKLOGGED_GAIN_NANOS : MIN_GAIN_NANOS;
             hedgeGroup(
-                    fetches,
-                    (int) Math.round(toleratedShare * group.getSpareCount()),
-                    backloggedFlows.contains(group.flow) ? MIN_BACKLOGGED_GAIN_NANOS : MIN_GAIN_NANOS,
-                    forecast,
-                    sender);
+                    fetches, (int) Math.round(toleratedShare * group.getSpareCount()), minGainNanos, forecast, sender);
         });
     }
 
@@ -88,26 +84,29 @@ final class HedgePolicy {
     private void hedgeGroup(
             List<Request> fetches, int toleratedCount, long minGainNanos, Forecast forecast, Sender sender) {
         fetches.sort(Comparator.comparingLong(HedgePolicy::getExpectedNanos).reversed());
-
         for (int index = 0; index + toleratedCount < fetches.size(); index++) {
-            Request slowest = fetches.get(index);
             long remainingNanos = getExpectedNanos(fetches.get(index + toleratedCount)) - forecast.nowNanos;
-            long liveCount = slowest.openAttempts.stream()
-                    .filter(attempt -> attempt.table.tunnel.getHealth() == Tunnel.Health.RESPONSIVE)
-                    .count();
-            // Several slow attempts suggest congestion, which one more would add to.
-            long latestNanos =
-                    forecast.nowNanos + (long) ((remainingNanos - minGainNanos) / MIN_SPEEDUP / Math.max(1, liveCount));
-            boolean affordable = slowest.isUrgent()
-                    || (latestNanos > forecast.getDrainedNanos()
-                            && (liveCount == 0
-                                    || (budget.getTokens() >= 1
-                                            && !forecast.mayWaitForDownlink(slowest.openAttempts.getLast()))));
-            if (!affordable || !sender.trySend(slowest, latestNanos)) {
+            if (!tryDuplicate(
+                    fetches.get(index), (long) ((remainingNanos - minGainNanos) / MIN_SPEEDUP), forecast, sender)) {
                 return;
             }
-            budget.consume(liveCount > 0 && !slowest.isUrgent() ? 1 : 0);
         }
+    }
+
+    private boolean tryDuplicate(Request request, long maxDurationNanos, Forecast forecast, Sender sender) {
+        long liveCount = request.openAttempts.stream()
+                .filter(attempt -> attempt.table.tunnel.getHealth() == Tunnel.Health.RESPONSIVE)
+                .count();
+        // Several slow attempts suggest congestion, which one more would add to.
+        long latestNanos = forecast.nowNanos + maxDurationNanos / Math.max(1, liveCount);
+        if (request.isUrgent()) {
+            return sender.trySend(request, latestNanos);
+        }
+        boolean affordable = liveCount == 0
+                || (budget.getTokens() >= 1 && !forecast.mayWaitForDownlink(request.openAttempts.getLast()));
+        boolean sent = affordable && latestNanos > forecast.getDrainedNanos() && sender.trySend(request, latestNanos);
+        budget.consume(sent && liveCount > 0 ? 1 : 0);
+        return sent;
     }
 
     private static long getExpectedNanos(Request request) {
@@ -118,12 +117,14 @@ final class HedgePolicy {
         return earliestNanos;
     }
 
-    private static boolean isOverdue(Request request, long nowNanos) {
+    private static boolean isOverdue(Request request, boolean backlogged, long nowNanos) {
         Attempt latest = request.openAttempts.getLast();
-        long expectedNanos = request.hasKind(RequestPlan.Kind.INSERT)
+        long expectedNanos = latest.acknowledgedAtNanos >= 0
                 ? latest.table.insertWindow.getExpectedLatencyNanos()
-                : 2 * (latest.readyAtNanos - latest.sentAtNanos);
+                : latest.readyAtNanos - latest.sentAtNanos;
+        // An insert is repeated early only at the end of its file.
+        int delayFactor = backlogged ? TimeoutPolicy.getDelayFactor(request) : 1;
         return nowNanos - Math.max(latest.sentAtNanos, latest.acknowledgedAtNanos)
-                > (expectedNanos + SLACK_NANOS) * request.openAttempts.size() * TimeoutPolicy.getDelayFactor(request);
+                > (2 * expectedNanos + SLACK_NANOS) * request.openAttempts.size() * delayFactor;
     }
 }

@@ -8,9 +8,9 @@ import java.time.Duration;
  */
 final class InsertWindow {
     /** An insert waits for the slowest of k replicas, which takes over a second on links with burst loss. */
-    private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(2_500).toNanos();
+    private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(3_500).toNanos();
 
-    private static final double INITIAL_SIZE = 8;
+    private static final double INITIAL_SIZE = 12;
     private static final double MIN_SIZE = 1;
     private static final double MAX_SIZE = 88;
 
@@ -23,7 +23,7 @@ final class InsertWindow {
 
     private double size = INITIAL_SIZE;
     private boolean congested;
-    private double latencyNanos;
+    private double latencyNanos = TARGET_LATENCY_NANOS;
 
     double getSize() {
         return size;
@@ -31,7 +31,7 @@ final class InsertWindow {
 
     /** From the exit's receipt to its answer. */
     long getExpectedLatencyNanos() {
-        return Math.max(TARGET_LATENCY_NANOS, (long) latencyNanos);
+        return (long) latencyNanos;
     }
 
     void recordAnswer(long sampleNanos, int openCount) {

@@ -34,7 +34,8 @@ final class TunnelSelector {
 
     private final List<RequestTable> tables;
     private final Forecast forecast;
-    private final long maxUploadCount;
+    private final long uploadNanosPerChunk;
+private final long maxUploadCount;
 
     /** {@code readyAtNanos} is as in {@link Attempt}. */
     record Choice(RequestTable table, long readyAtNanos, long finishAtNanos) {}
@@ -43,8 +44,8 @@ final class TunnelSelector {
     TunnelSelector(List<RequestTable> tables, Forecast forecast, int uplinkBytesPerSecond) {
         this.tables = tables;
         this.forecast = forecast;
-        this.maxUploadCount =
-                Math.max(MIN_UPLOAD_COUNT, MAX_UPLOAD_NANOS / LatencyEstimator.getChunkNanos(uplinkBytesPerSecond));
+        this.uploadNanosPerChunk = LatencyEstimator.getChunkNanos(uplinkBytesPerSecond);
+this.maxUploadCount = Math.max(MIN_UPLOAD_COUNT, MAX_UPLOAD_NANOS / uploadNanosPerChunk);
     }
 
     /** Returns null if no tunnel can take {@code request} now. */
@@ -116,7 +117,7 @@ final class TunnelSelector {
             return null;
         }
         int openCount = table.countAttempts(request.plan.kind());
-        long readyAtNanos = forecast.getReadyNanos(table, request);
+        long readyAtNanos = forecast.getReadyNanos(table, request) + (request.hasKind(RequestPlan.Kind.INSERT) ? maxUploadCount * uploadNanosPerChunk : 0);
         long finishAtNanos = request.hasKind(RequestPlan.Kind.FETCH)
                 ? forecast.getFinishNanos(table, readyAtNanos)
                 : readyAtNanos + (openCount + 1) * LatencyEstimator.getChunkNanos(tunnel.getPathBytesPerSecond());

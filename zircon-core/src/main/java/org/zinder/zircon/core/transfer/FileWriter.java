@@ -14,8 +14,8 @@ public final class FileWriter {
     /** How far the upload may advance past its oldest unsaved chunk. */
     private static final int MAX_TRACKED_COUNT = 4096;
 
-    /** 25 MB, or two seconds of a 100 Mbit/s uplink, which is as long as an insert and its confirmation take. */
-    private static final int MAX_OPEN_COUNT = 768;
+    /** 33 MB, or three seconds of a 100 Mbit/s uplink, which is as long as an insert and its confirmation take. */
+    private static final int MAX_OPEN_COUNT = 1024;
 
     /** This many inserts need no free budget. */
     private static final int MIN_OPEN_COUNT = 16;

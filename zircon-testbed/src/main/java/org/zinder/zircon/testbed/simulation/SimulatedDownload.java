@@ -29,6 +29,11 @@ public final class SimulatedDownload {
         this.reader = new FileReader(session, file, node.getReadAheadBudget());
     }
 
+    /** {@code continuation} also runs after a failure, which a later read then reports or overcomes. */
+    public void readRoot(Runnable continuation) {
+        reader.readRoot(_ -> continuation.run());
+    }
+
     public void readAll(Listener listener) {
         readRange(0, file.layout().getBlockCount(0), listener);
     }

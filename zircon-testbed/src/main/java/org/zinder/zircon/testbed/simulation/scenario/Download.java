@@ -34,11 +34,14 @@ final class Download {
         });
     }
 
-    /** A new request for a megabyte in the middle of a video, which needs the root and an index block too. */
+    /** A megabyte in the middle of a video, and its index block. A player that seeks already has the root. */
     static void fetchSeekTarget(UserRequest request, LongFunction<ChunkKey> keySource) {
         long fromIndex = SimulatedFile.VIDEO.getBlockCount(0) / 2;
-        open(request, SimulatedFile.VIDEO, keySource)
-                .readRange(fromIndex, fromIndex + MEGABYTE_BLOCK_COUNT, request::finish);
+        SimulatedDownload download = open(request, SimulatedFile.VIDEO, keySource);
+        download.readRoot(() -> {
+            request.restartClock();
+            download.readRange(fromIndex, fromIndex + MEGABYTE_BLOCK_COUNT, request::finish);
+        });
     }
 
     private static SimulatedDownload open(UserRequest request, FileLayout layout, LongFunction<ChunkKey> keySource) {

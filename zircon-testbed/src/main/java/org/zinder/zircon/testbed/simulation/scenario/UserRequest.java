@@ -15,7 +15,7 @@ final class UserRequest {
     final SimulatedNode reader;
 
     /** The scheduled start, from which the latency runs. */
-    final long startNanos;
+    long startNanos;
 
     final FetchCounts counts = new FetchCounts();
     final List<ChunkKey> acknowledgedKeys = new ArrayList<>(0);
@@ -38,6 +38,10 @@ final class UserRequest {
     void finish(boolean succeeded) {
         finished = true;
         successNanos = succeeded ? scheduler.getNanoTime() : NEVER;
+    }
+
+    void restartClock() {
+        startNanos = scheduler.getNanoTime();
     }
 
     void markFirstMegabyte() {
