@@ -60,6 +60,31 @@ They need every uplink for about 13 s. Meanwhile 200 unrelated chunks are fetche
 
 Readers received 9% more chunks than they needed, mostly parity that was past the guard when the document completed.
 
+## A network of 100 nodes
+
+There a file's tunnels often share a node: one of the 25 nodes of a color is a guard and also a stem node.
+
+| `steady --nodes 100 --load 290 --churn none --duration 20m`, without videos: one document a second | Time |
+|---|---|
+| As built | 1.79 / 3.23 |
+| A file uses 6; 10; 12 tunnels | 1.82 / 3.53; 1.72 / 3.11; 1.58 / 2.85 |
+| 0.5 s; 0.35 s of queue | 1.84 / 3.32; 1.87 / 3.22 |
+| Duplicates for a gain of 50 ms, whatever the downlink | 1.79 / 3.09 |
+| Duplicates once a fifth of the parity is late; once all of it is | 1.78 / 3.71; 1.80 / 3.38 |
+
+Only all 12 tunnels help clearly. I kept 8: the gain is 0.1 s at 2,000 nodes, each file would cost half as many handshakes
+again and show its keys to as many more exits, and no tunnel would stay free for other requests.
+
+Two of four simulated videos took 42 and 44 s for the same reason. Replacing the slowest tunnel of an underused guard brought
+both to 35 s. A second video started in up to 2.6 s while the forecast put it behind the first one's backlog, and in at most
+1.8 s (36 starts) once it knew that tunnels take turns at a guard.
+
+## Publishing
+
+Simulated on 600 nodes, a document takes 5.6 to 5.9 s on `reference`. A publisher with 100 Mbit/s saves 393 MB in 44.5 s,
+which is 71% of its uplink as payload. On `mixed` a document takes 11 to 19 s from an uplink of 20 Mbit/s or more, about
+20 s from 8 Mbit/s and 63 to 88 s from 1.5. Larger insert windows did not change those.
+
 ## Wrong guesses
 
 - **A video sent 14% duplicates.** With 0.9 s queued in each tunnel, the noise in a tunnel's rate looked like a gain of

@@ -18,7 +18,7 @@ final class Attempt {
     /** When the answer is expected, by the latest {@link Forecast}. */
     long expectedAtNanos;
 
-    /** The most fetches that the node has had in flight together with this one. */
+    /** The most fetches that have competed with this one for the downlink. */
     int concurrentCount;
 
     /** When the exit confirmed the receipt of an insert, or -1. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.tunnel.Tunnel;
 
@@ -30,13 +31,20 @@ final class Forecast {
     /** An interactive fetch must be sent again well before its deadline, however overloaded the host is. */
     private static final long MAX_LAG_ALLOWANCE_NANOS = Duration.ofMillis(1200).toNanos();
 
+    /** The start of a video has fewer chunks. Its duplicates are worth a short delay of a longer transfer. */
+    private static final int MAX_SHORT_FLOW_COUNT = 40;
+
     final long nowNanos;
 
     private final Map<RequestTable, Queue> tunnelQueues = new HashMap<>();
     private final Map<Peer, Queue> guardQueues = new HashMap<>();
+    /** Tunnels take turns at a guard, so one that is new waits for its share and not for the others' backlog. */
+    private final Map<RequestTable, Queue> guardShareQueues = new HashMap<>();
+
     private final long downlinkIntervalNanos;
     private final boolean downlinkBusy;
     private final long routingNanos;
+    private final Map<Object, Integer> inFlightCountByFlow = new HashMap<>();
     private int inFlightCount;
 
     private static final class Queue {
@@ -70,6 +78,10 @@ final class Forecast {
         this.routingNanos = Math.max(MIN_ROUTING_NANOS, (long) (ROUTING_PER_ROUND_TRIP * meanRoundTripNanos));
         List<Attempt> inFlight = new ArrayList<>();
         for (RequestTable table : tables) {
+            long siblingCount = tables.stream()
+                    .filter(other -> other.tunnel.getGuard() == table.tunnel.getGuard())
+                    .count();
+            guardShareQueues.put(table, new Queue(siblingCount * getGuardQueue(table).intervalNanos, nowNanos));
             boolean responsive = table.tunnel.getHealth() == Tunnel.Health.RESPONSIVE;
             // A batch is answered in any order, so a chunk that is needed may follow all that are not.
             List<Attempt> fetches = new ArrayList<>(table.getFetches());
@@ -84,9 +96,9 @@ final class Forecast {
             }
         }
         inFlight.sort(Comparator.comparingLong(attempt -> attempt.readyAtNanos));
+        inFlight.forEach(this::addToGuardQueue);
         for (Attempt attempt : inFlight) {
-            addToGuardQueue(attempt);
-            attempt.concurrentCount = Math.max(attempt.concurrentCount, inFlight.size());
+            attempt.concurrentCount = Math.max(attempt.concurrentCount, countCompetingFetches(attempt.request));
         }
     }
 
@@ -103,7 +115,10 @@ final class Forecast {
     /** When the chunk of a new fetch would arrive. */
     long getFinishNanos(RequestTable table, long readyAtNanos) {
         return Math.max(
-                getTunnelFinishNanos(table, readyAtNanos), getGuardQueue(table).getNextFinishNanos(readyAtNanos));
+                getTunnelFinishNanos(table, readyAtNanos),
+                Math.min(
+                        getGuardQueue(table).getNextFinishNanos(readyAtNanos),
+                        getGuardShareQueue(table).getNextFinishNanos(readyAtNanos)));
     }
 
     /** The same if the tunnel did not share its guard. */
@@ -112,8 +127,8 @@ final class Forecast {
     }
 
     /** When the downlink will have delivered all open fetches. Behind a full one, a duplicate only delays its original. */
-    long getDrainedNanos() {
-        return nowNanos + inFlightCount * downlinkIntervalNanos;
+    long getDrainedNanos(Request request) {
+        return nowNanos + countCompetingFetches(request) * downlinkIntervalNanos;
     }
 
     /** Whether the wait for this node's downlink alone may explain that {@code attempt} has no answer yet. */
@@ -126,10 +141,18 @@ final class Forecast {
         addToGuardQueue(attempt);
     }
 
+    private int countCompetingFetches(Request request) {
+        int flowCount = inFlightCountByFlow.getOrDefault(request.group.flow, 0);
+        return flowCount <= MAX_SHORT_FLOW_COUNT ? flowCount : inFlightCount;
+    }
+
     private void addToGuardQueue(Attempt attempt) {
+        inFlightCountByFlow.merge(attempt.request.group.flow, 1, Integer::sum);
         inFlightCount++;
-        attempt.expectedAtNanos =
-                Math.max(attempt.expectedAtNanos, getGuardQueue(attempt.table).addChunk(attempt.readyAtNanos));
+        long finishNanos = Math.min(
+                getGuardQueue(attempt.table).addChunk(attempt.readyAtNanos),
+                getGuardShareQueue(attempt.table).addChunk(attempt.readyAtNanos));
+        attempt.expectedAtNanos = Math.max(attempt.expectedAtNanos, finishNanos);
     }
 
     private Queue getTunnelQueue(RequestTable table) {
@@ -138,6 +161,10 @@ final class Forecast {
                     table.getFetches().isEmpty() ? null : table.getFetches().getFirst();
             return new Queue(table.estimator.getIntervalNanos(oldest, nowNanos), nowNanos);
         });
+    }
+
+    private Queue getGuardShareQueue(RequestTable table) {
+        return Objects.requireNonNull(guardShareQueues.get(table));
     }
 
     private Queue getGuardQueue(RequestTable table) {

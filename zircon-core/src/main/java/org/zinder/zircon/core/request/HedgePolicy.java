@@ -104,7 +104,8 @@ final class HedgePolicy {
         }
         boolean affordable = liveCount == 0
                 || (budget.getTokens() >= 1 && !forecast.mayWaitForDownlink(request.openAttempts.getLast()));
-        boolean sent = affordable && latestNanos > forecast.getDrainedNanos() && sender.trySend(request, latestNanos);
+        boolean sent =
+                affordable && latestNanos > forecast.getDrainedNanos(request) && sender.trySend(request, latestNanos);
         budget.consume(sent && liveCount > 0 ? 1 : 0);
         return sent;
     }

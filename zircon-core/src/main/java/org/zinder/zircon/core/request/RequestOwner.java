@@ -4,6 +4,7 @@ package org.zinder.zircon.core.request;
 public final class RequestOwner {
     final boolean claimsTunnels;
     long progressAtNanos;
+    int replacedTunnelCount;
 
     /** If {@code claimsTunnels}, other owners avoid the tunnels that this one has used. */
     public RequestOwner(boolean claimsTunnels) {

@@ -33,11 +33,15 @@ public final class RequestScheduler {
     /** No answer is overdue enough for a duplicate until this long after it could have been ready. */
     private static final long MIN_OVERDUE_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** Each replacement shows keys of the file to one more exit. */
+    private static final int MAX_REPLACED_TUNNEL_COUNT = 6;
+
     private final Host host;
     private final TunnelPool pool;
     private final Counters counters;
     private final HedgePolicy hedgePolicy;
     private final DownlinkEstimator downlink = new DownlinkEstimator();
+    private final SlowTunnelDetector slowTunnelDetector = new SlowTunnelDetector();
     private final RequestQueue queue = new RequestQueue();
     private final Alarm roundAlarm;
     private final Map<Tunnel, RequestTable> tables = new LinkedHashMap<>(0);
@@ -153,6 +157,11 @@ public final class RequestScheduler {
         hedgePolicy.sendDuplicates(requests, forecast, sender);
         queue.sendBulkRequests(request -> sender.trySend(request, Long.MAX_VALUE));
         usable.forEach(RequestTable::sendBatch);
+        if (slowTunnelDetector.findSlowTunnel(usable, nowNanos) instanceof Tunnel slow
+                && slow.getOwner() instanceof RequestOwner owner
+                && owner.replacedTunnelCount++ < MAX_REPLACED_TUNNEL_COUNT) {
+            pool.expireTunnel(slow);
+        }
     }
 
     private void sendAttempt(Attempt attempt, Forecast forecast) {

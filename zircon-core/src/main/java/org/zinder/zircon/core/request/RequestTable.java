@@ -38,6 +38,8 @@ final class RequestTable implements Tunnel.User {
 
     private int firstBatchId;
     private int unacknowledgedInsertCount;
+    private int chunkCount;
+    private long busySinceNanos;
 
     /** Receives the events of a table. */
     interface Listener {
@@ -73,6 +75,17 @@ final class RequestTable implements Tunnel.User {
         return unacknowledgedInsertCount;
     }
 
+    /** Returns the number of chunks since the previous call. */
+    int drainChunkCount() {
+        int count = chunkCount;
+        chunkCount = 0;
+        return count;
+    }
+
+    boolean hasBeenBusySince(long nanos) {
+        return !fetches.isEmpty() && busySinceNanos <= nanos;
+    }
+
     /** A fetch may wait for {@link #sendBatch}. */
     void addAttempt(Attempt attempt) {
         RequestPlan.Kind kind = attempt.request.plan.kind();
@@ -81,6 +94,7 @@ final class RequestTable implements Tunnel.User {
         }
         if (kind == RequestPlan.Kind.FETCH && fetches.isEmpty()) {
             estimator.recordStart(attempt.sentAtNanos);
+            busySinceNanos = attempt.sentAtNanos;
         }
         int requestId = tunnel.allocateRequestId();
         firstBatchId = batch.isEmpty() ? requestId : firstBatchId;
@@ -148,6 +162,7 @@ final class RequestTable implements Tunnel.User {
         if (fetches.remove(requestId) instanceof Attempt attempt) {
             if (answer instanceof FetchResult.Found) {
                 estimator.recordChunk(attempt, nowNanos);
+                chunkCount++;
             }
             listener.onAnswer(attempt, answer);
         } else if (inserts.remove(requestId) instanceof Attempt attempt) {

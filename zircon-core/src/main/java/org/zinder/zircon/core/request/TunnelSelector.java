@@ -35,7 +35,7 @@ final class TunnelSelector {
     private final List<RequestTable> tables;
     private final Forecast forecast;
     private final long uploadNanosPerChunk;
-private final long maxUploadCount;
+    private final long maxUploadCount;
 
     /** {@code readyAtNanos} is as in {@link Attempt}. */
     record Choice(RequestTable table, long readyAtNanos, long finishAtNanos) {}
@@ -45,7 +45,7 @@ private final long maxUploadCount;
         this.tables = tables;
         this.forecast = forecast;
         this.uploadNanosPerChunk = LatencyEstimator.getChunkNanos(uplinkBytesPerSecond);
-this.maxUploadCount = Math.max(MIN_UPLOAD_COUNT, MAX_UPLOAD_NANOS / uploadNanosPerChunk);
+        this.maxUploadCount = Math.max(MIN_UPLOAD_COUNT, MAX_UPLOAD_NANOS / uploadNanosPerChunk);
     }
 
     /** Returns null if no tunnel can take {@code request} now. */
@@ -117,7 +117,8 @@ this.maxUploadCount = Math.max(MIN_UPLOAD_COUNT, MAX_UPLOAD_NANOS / uploadNanosP
             return null;
         }
         int openCount = table.countAttempts(request.plan.kind());
-        long readyAtNanos = forecast.getReadyNanos(table, request) + (request.hasKind(RequestPlan.Kind.INSERT) ? maxUploadCount * uploadNanosPerChunk : 0);
+        long readyAtNanos = forecast.getReadyNanos(table, request)
+                + (request.hasKind(RequestPlan.Kind.INSERT) ? maxUploadCount * uploadNanosPerChunk : 0);
         long finishAtNanos = request.hasKind(RequestPlan.Kind.FETCH)
                 ? forecast.getFinishNanos(table, readyAtNanos)
                 : readyAtNanos + (openCount + 1) * LatencyEstimator.getChunkNanos(tunnel.getPathBytesPerSecond());

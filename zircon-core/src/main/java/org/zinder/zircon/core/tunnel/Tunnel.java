@@ -113,6 +113,10 @@ public final class Tunnel implements Channel.Listener {
         return owner == null;
     }
 
+    public @Nullable Object getOwner() {
+        return owner;
+    }
+
     public boolean isOwnedBy(Object candidate) {
         return owner == candidate;
     }

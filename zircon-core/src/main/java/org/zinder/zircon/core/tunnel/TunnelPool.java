@@ -273,7 +273,8 @@ public final class TunnelPool {
         });
     }
 
-    private void expireTunnel(Tunnel tunnel) {
+    /** Has {@code tunnel} replaced. It stays in use until then. */
+    public void expireTunnel(Tunnel tunnel) {
         if (active.contains(tunnel) && !expired.contains(tunnel)) {
             expired.add(tunnel);
             maintainSoon();

@@ -23,15 +23,21 @@ class SlowUplinkTest {
                     network, listNodes(network, FAST_BYTES_PER_SECOND).getLast(), CHUNK_COUNT);
 
             List<SimulatedNode> slowNodes = listNodes(network, SLOW_BYTES_PER_SECOND);
-assertThat(slowNodes).filteredOn(node -> node.getChunkStore().getChunkCount() > 0).hasSizeGreaterThan(10);
-assertThat(countCoordinatedInserts(network.getNodes())).isGreaterThanOrEqualTo(CHUNK_COUNT);
-assertThat(countCoordinatedInserts(slowNodes)).isLessThanOrEqualTo(CHUNK_COUNT / 10L);
+            assertThat(slowNodes)
+                    .filteredOn(node -> node.getChunkStore().getChunkCount() > 0)
+                    .hasSizeGreaterThan(10);
+            assertThat(countCoordinatedInserts(network.getNodes())).isGreaterThanOrEqualTo(CHUNK_COUNT);
+            assertThat(countCoordinatedInserts(slowNodes)).isLessThanOrEqualTo(CHUNK_COUNT / 10L);
         }
     }
 
-    private static long countCoordinatedInserts(List<SimulatedNode> nodes) { return nodes.stream().mapToLong(node -> Networks.getStatus(node).counters().get("coordinated_inserts")).sum(); }
+    private static long countCoordinatedInserts(List<SimulatedNode> nodes) {
+        return nodes.stream()
+                .mapToLong(node -> Networks.getStatus(node).counters().get("coordinated_inserts"))
+                .sum();
+    }
 
-private static List<SimulatedNode> listNodes(SimulatedNetwork network, long uplinkBytesPerSecond) {
+    private static List<SimulatedNode> listNodes(SimulatedNetwork network, long uplinkBytesPerSecond) {
         return network.getNodes().stream()
                 .filter(node -> node.getConditions().uplinkBytesPerSecond() == uplinkBytesPerSecond)
                 .toList();
