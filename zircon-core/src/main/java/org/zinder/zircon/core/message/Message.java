@@ -13,6 +13,7 @@ public sealed interface Message
                 Message.TunnelCancel,
                 BulletinMessage,
                 PeerStatus,
+                RenewalMessage,
                 ContactNotice,
                 StorageNotice {
 

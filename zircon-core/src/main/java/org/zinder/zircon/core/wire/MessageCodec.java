@@ -8,6 +8,7 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.RenewalMessage;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.SizeHistory;
@@ -28,6 +29,7 @@ public final class MessageCodec {
     private static final int TUNNEL_CANCEL = 8;
     private static final int BULLETIN_GET = 12;
     private static final int BULLETIN_COPY = 13;
+    private static final int RENEWAL = 16;
 
     private MessageCodec() {}
 
@@ -72,6 +74,8 @@ public final class MessageCodec {
                 writer.writeByte(TUNNEL_CLOSE).writeInt(tunnelId).writeBoolean(towardExit);
             case Message.TunnelCancel(int tunnelId) ->
                 writer.writeByte(TUNNEL_CANCEL).writeInt(tunnelId);
+            case RenewalMessage renewal ->
+                writer.writeByte(RENEWAL).writeEnum(renewal.step()).writeLong(renewal.value());
             case PeerStatus status ->
                 writer.writeByte(PEER_STATUS)
                         .writeLong(status.incarnation())
@@ -105,6 +109,7 @@ public final class MessageCodec {
             case CONTACT_NOTICE -> ContactCodec.readNotice(reader);
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
             case TUNNEL_CANCEL -> new Message.TunnelCancel(reader.readInt());
+            case RENEWAL -> new RenewalMessage(reader.readEnum(RenewalMessage.Step.values()), reader.readLong());
             case PEER_STATUS ->
                 new PeerStatus(
                         reader.readLong(),

@@ -220,6 +220,14 @@ final class Connection {
         return Objects.requireNonNull(source);
     }
 
+    int getRemoteUplinkBytesPerSecond() {
+        return remoteUplinkBytesPerSecond;
+    }
+
+    boolean hasSamePeer(Connection other) {
+        return getRemoteMember().equals(other.remoteMember) && remoteAddress.equals(other.remoteAddress);
+    }
+
     boolean hasSource(TrafficSource expected) {
         return expected.equals(source);
     }

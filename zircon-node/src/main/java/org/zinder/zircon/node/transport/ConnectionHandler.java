@@ -13,33 +13,28 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
-import org.zinder.zircon.core.host.Link;
-import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.core.wire.MessageCodec;
 
-/** Handles the events of one connection: turns it into a link after the handshake, and passes its frames on. */
+/** Handles the events of one connection: completes its handshake, and passes its frames on. */
 final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> implements StreamReader.Listener {
     final Connection connection;
 
     private final LinkContext linkContext;
-    private final Consumer<@Nullable Link> handshakeCallback;
+    private final HandshakeListener handshakeListener;
     private final PacketTrain train = new PacketTrain();
     private @Nullable StreamPool streams;
-    private @Nullable QuicLink link;
+    private Consumer<Message> receiver = _ -> {};
 
-    /** {@code handshakeCallback} runs once: with the link, or with null within {@link Transport#DIAL_TIMEOUT}. */
     ConnectionHandler(
-            LinkContext linkContext,
-            long id,
-            InetSocketAddress remoteAddress,
-            Consumer<@Nullable Link> handshakeCallback) {
+            LinkContext linkContext, long id, InetSocketAddress remoteAddress, HandshakeListener handshakeListener) {
         super(ByteBuf.class);
         this.linkContext = linkContext;
-        this.handshakeCallback = handshakeCallback;
+        this.handshakeListener = handshakeListener;
         this.connection = new Connection(linkContext.eventLoop(), id, remoteAddress);
-        connection.setCloseListener(() -> reportHandshake(null));
+        connection.setCloseListener(handshakeListener::onFailed);
     }
 
     void attachChannel(QuicChannel channel) {
@@ -77,16 +72,16 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
             connection.close("the peer's " + remote + " has no version in common with " + Hello.LOCAL);
         } else if (connection.isHandshaking() && streams != null) {
             connection.markOpen();
-            link = new QuicLink(streams, negotiated, linkContext.uplink(), linkContext.failures());
-            reportHandshake(link);
+            connection.setCloseListener(() -> {});
+            receiver = handshakeListener.onOpened(streams, negotiated);
         }
     }
 
     @Override
     public void onMessage(ByteBuffer frame) {
         connection.receiveMeter.chargeMessage();
-        if (link != null && connection.isOpen()) {
-            link.deliverMessage(MessageCodec.decode(frame));
+        if (connection.isOpen()) {
+            receiver.accept(MessageCodec.decode(frame));
         }
     }
 
@@ -128,9 +123,5 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
             train.recordProbe(probe, System.nanoTime(), linkContext.monitor().getEventLoopLagNanos())
                     .ifPresent(bytesPerSecond -> connection.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond)));
         }
-    }
-
-    private void reportHandshake(@Nullable Link result) {
-        linkContext.failures().runAndRecord("Handshake callback", () -> handshakeCallback.accept(result));
     }
 }

@@ -7,11 +7,12 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.quic.QuicChannel;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Cancellable;
 
 /**
  * Passes each inbound datagram to the dialer's or the acceptor's codec, which share the socket. A datagram that belongs
@@ -30,7 +31,8 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     private final Admission admission;
     private final TrafficMeter meter;
     private final ParityDecoder parityDecoder = new ParityDecoder();
-    private @Nullable Consumer<Link> acceptor;
+    private final Map<Long, HandshakeListener> expectedListenersById = new HashMap<>();
+    private @Nullable HandshakeListener acceptor;
     private int batchAdmissionCount;
 
     /** Set while the acceptor's codec reads the first datagram of this handler's connection. */
@@ -44,8 +46,14 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         this.codecs = codecs;
     }
 
-    void setAcceptor(Consumer<Link> newAcceptor) {
+    void setAcceptor(HandshakeListener newAcceptor) {
         acceptor = newAcceptor;
+    }
+
+    /** See {@link Connector#expect}. */
+    Cancellable expectConnection(long id, HandshakeListener listener) {
+        expectedListenersById.putIfAbsent(id, listener);
+        return () -> expectedListenersById.remove(id, listener);
     }
 
     void onChannelAccepted(QuicChannel channel) {
@@ -93,7 +101,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     }
 
     private void admit(long id, DatagramPacket packet) {
-        Consumer<Link> currentAcceptor = acceptor;
+        HandshakeListener currentAcceptor = acceptor;
         if (currentAcceptor == null
                 || batchAdmissionCount >= MAX_ADMISSIONS_PER_BATCH
                 || !admission.isValidInitial(packet.content(), id)
@@ -102,12 +110,8 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         }
         admission.recordAdmission(id);
         batchAdmissionCount++;
-        Consumer<@Nullable Link> callback = link -> {
-            if (link != null) {
-                currentAcceptor.accept(link);
-            }
-        };
-        admittedHandler = new ConnectionHandler(linkContext, id, packet.sender(), callback);
+        admittedHandler = new ConnectionHandler(
+                linkContext, id, packet.sender(), expectedListenersById.getOrDefault(id, currentAcceptor));
         try {
             deliver(admittedHandler.connection, packet);
         } finally {

@@ -6,6 +6,8 @@ import io.netty.handler.codec.quic.QuicStreamChannel;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.egress.FlowQueue;
 import org.zinder.zircon.core.egress.Priority;
 
@@ -15,7 +17,10 @@ final class LinkWriter {
     private static final int MIN_BATCH_BYTES = 4096;
 
     private final Map<Priority, Batch> batches = new EnumMap<>(Priority.class);
-    private final StreamPool streams;
+    private StreamPool streams;
+    private CompletableFuture<Boolean> resumption = CompletableFuture.completedFuture(true);
+    private @Nullable Runnable boundaryTask;
+    private long sentCount;
 
     /** {@code write} completes when the congestion window and flow control have admitted the slice. */
     record Slice(int sizeBytes, ChannelFuture write) {}
@@ -26,6 +31,38 @@ final class LinkWriter {
 
     Connection getConnection() {
         return streams.connection;
+    }
+
+    StreamPool getStreams() {
+        return streams;
+    }
+
+    long getSentCount() {
+        return sentCount;
+    }
+
+    /** Runs {@code task} as soon as no message is partly written. It replaces an earlier task that still waits. */
+    void runBetweenMessages(Runnable task) {
+        boundaryTask = batches.isEmpty() ? null : task;
+        if (batches.isEmpty()) {
+            task.run();
+        }
+    }
+
+    /** Must be called between messages. */
+    void pauseAndSwitchTo(StreamPool newStreams) {
+        newStreams.connection.setRemoteUplink(getConnection().getRemoteUplinkBytesPerSecond());
+        streams = newStreams;
+        resumption = new CompletableFuture<>();
+    }
+
+    void resume() {
+        resumption.complete(true);
+    }
+
+    /** No slice may be written until this is complete. */
+    CompletableFuture<Boolean> getResumption() {
+        return resumption;
     }
 
     /** Continues the batch of the queue's priority, or starts one. The previous slice of that batch must be complete. */
@@ -55,6 +92,9 @@ final class LinkWriter {
         batch.frames().release();
         streams.releaseStream(batch.stream());
         getConnection().redundancy.hasUnfinishedMessage = !batches.isEmpty();
+        if (boundaryTask != null) {
+            runBetweenMessages(boundaryTask);
+        }
         return true;
     }
 
@@ -72,12 +112,16 @@ final class LinkWriter {
         batches.put(queue.getPriority(), batch);
 
         streams.writeHelloIfNew(stream, frames);
-        FrameDecoder.writeFrame(first.message(), first.sizeBytes(), frames);
+        appendMessage(first, frames);
         while (queue.hasWaitingMessage() && frames.readableBytes() < MIN_BATCH_BYTES) {
-            QueuedMessage next = queue.takeMessage();
-            FrameDecoder.writeFrame(next.message(), next.sizeBytes(), frames);
+            appendMessage(queue.takeMessage(), frames);
         }
         return batch;
+    }
+
+    private void appendMessage(QueuedMessage queued, ByteBuf frames) {
+        FrameDecoder.writeFrame(queued.message(), queued.sizeBytes(), frames);
+        sentCount++;
     }
 
     private record Batch(QuicStreamChannel stream, ByteBuf frames) {}

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.transport;
 
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Link;
@@ -10,7 +11,7 @@ import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.core.wire.MessageCodec;
 
-/** What the protocol sees of an open {@link Connection}. */
+/** What the protocol sees of a peer, across {@link LinkConnections}. */
 final class QuicLink implements Link {
     private final LinkWriter writer;
     private final UplinkDriver uplink;
@@ -18,12 +19,29 @@ final class QuicLink implements Link {
     private final Hello negotiatedProtocol;
     private @Nullable Listener listener;
 
-    QuicLink(StreamPool streams, Hello negotiatedProtocol, UplinkDriver uplink, FailureLog failures) {
+    private QuicLink(StreamPool streams, Hello negotiatedProtocol, UplinkDriver uplink, FailureLog failures) {
         this.writer = new LinkWriter(streams);
         this.negotiatedProtocol = negotiatedProtocol;
         this.uplink = uplink;
         this.failures = failures;
-        getConnection().setCloseListener(this::onConnectionClosed);
+    }
+
+    /** A listener that passes a new link to {@code callback}, or null if the handshake fails. */
+    static HandshakeListener createOpener(LinkContext context, Connector connector, Consumer<@Nullable Link> callback) {
+        return new HandshakeListener() {
+            @Override
+            public Consumer<Message> onOpened(StreamPool streams, Hello negotiatedProtocol) {
+                QuicLink link = new QuicLink(streams, negotiatedProtocol, context.uplink(), context.failures());
+                Consumer<Message> receiver = new LinkConnections(link.writer, connector, link.new Dispatcher()).start();
+                context.failures().runAndRecord("Handshake callback", () -> callback.accept(link));
+                return receiver;
+            }
+
+            @Override
+            public void onFailed() {
+                context.failures().runAndRecord("Handshake callback", () -> callback.accept(null));
+            }
+        };
     }
 
     @Override
@@ -89,17 +107,21 @@ final class QuicLink implements Link {
         return writer.getConnection();
     }
 
-    void deliverMessage(Message message) {
-        if (listener instanceof Listener current) {
-            failures.runAndRecord("Message handler", () -> current.onMessage(message));
+    private final class Dispatcher implements Listener {
+        @Override
+        public void onMessage(Message message) {
+            if (listener instanceof Listener current) {
+                failures.runAndRecord("Message handler", () -> current.onMessage(message));
+            }
         }
-    }
 
-    private void onConnectionClosed() {
-        uplink.scheduler.removeLink(writer);
-        writer.releaseBuffers();
-        if (!uplink.isClosed() && listener instanceof Listener current) {
-            failures.runAndRecord("Close handler", current::onClosed);
+        @Override
+        public void onClosed() {
+            uplink.scheduler.removeLink(writer);
+            writer.releaseBuffers();
+            if (!uplink.isClosed() && listener instanceof Listener current) {
+                failures.runAndRecord("Close handler", current::onClosed);
+            }
         }
     }
 }

@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.node.identity.Credentials;
@@ -48,12 +49,14 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private final DatagramPacer pacer;
     private final LinkContext linkContext;
     private final DatagramRouter router;
+    private final Connector connector;
     private final List<Future<?>> timers = new ArrayList<>();
 
     private QuicTransport(Channel socket, Credentials credentials, TransportOptions options) {
         this.socket = socket;
         this.localAddress = (InetSocketAddress) socket.localAddress();
         this.eventLoop = socket.eventLoop();
+        this.connector = new SocketConnector(options.maxConnectionAge());
         this.admission = new Admission(credentials.getAdmissionSecret());
         ChannelPipeline pipeline = socket.pipeline();
         options.datagramHandlers().forEach(pipeline::addLast);
@@ -147,14 +150,16 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
     @Override
     public void listen(Consumer<Link> acceptor) {
-        router.setAcceptor(acceptor);
+        router.setAcceptor(QuicLink.createOpener(linkContext, connector, link -> {
+            if (link != null) {
+                acceptor.accept(link);
+            }
+        }));
     }
 
     @Override
     public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
-        long id = ConnectionIds.createDialerId(random);
-        ConnectionHandler handler = new ConnectionHandler(linkContext, id, address, callback);
-        resolve(address, resolved -> connect(handler, resolved));
+        connector.dial(connector.createDialerId(), address, QuicLink.createOpener(linkContext, connector, callback));
     }
 
     @Override
@@ -264,5 +269,34 @@ public final class QuicTransport implements Transport, AutoCloseable {
             connection.closeChannel();
         }
         var unused = socket.close();
+    }
+
+    private final class SocketConnector implements Connector {
+        private final long maxAgeNanos;
+
+        SocketConnector(Duration maxConnectionAge) {
+            this.maxAgeNanos = maxConnectionAge.toNanos();
+        }
+
+        @Override
+        public long createDialerId() {
+            return ConnectionIds.createDialerId(random);
+        }
+
+        @Override
+        public void dial(long id, InetSocketAddress address, HandshakeListener listener) {
+            ConnectionHandler handler = new ConnectionHandler(linkContext, id, address, listener);
+            resolve(address, resolved -> connect(handler, resolved));
+        }
+
+        @Override
+        public Cancellable expect(long id, HandshakeListener listener) {
+            return router.expectConnection(id, listener);
+        }
+
+        @Override
+        public Duration drawRenewalDelay() {
+            return Duration.ofNanos(random.nextLong(maxAgeNanos / 2, maxAgeNanos));
+        }
     }
 }

@@ -8,6 +8,8 @@ import io.netty.handler.codec.quic.QuicStreamType;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.wire.MessageCodec;
 
 /**
  * The outbound streams of one link. Control messages share one stream, which keeps them in order. Any other message
@@ -70,6 +72,21 @@ final class StreamPool {
             long reuseNanos = System.nanoTime() + REUSE_DELAY_ROUND_TRIPS * connection.getRoundTripNanos();
             idleStreams.add(new IdleStream(stream, reuseNanos));
         }
+    }
+
+    /** Sends a small message of the transport itself, ahead of all queues. */
+    void writeImmediately(Message message) {
+        if (!connection.isOpen()) {
+            return;
+        }
+        QuicStreamChannel stream = acquireStream();
+        ByteBuf frames = channel.alloc().directBuffer();
+        writeHelloIfNew(stream, frames);
+        FrameDecoder.writeFrame(MessageCodec.encode(message), frames);
+        connection.recordWrite();
+        connection.redundancy.isDuplicationRequested = true;
+        var unused = stream.writeAndFlush(frames);
+        releaseStream(stream);
     }
 
     /** On the event loop, Netty creates a stream synchronously. */

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.transport;
 
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.DatagramPacket;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -11,12 +12,15 @@ import java.util.OptionalLong;
  * @param uploadLimitBytesPerSecond the limit for all datagrams, IP headers included; if empty, the uplink is measured
  * @param datagramHandlers handlers of {@link DatagramPacket}s between the transport and the socket, the one nearest to
  *     the socket first
+ * @param maxConnectionAge a dialed link moves to a new connection after between half and all of this time
  */
-public record TransportOptions(OptionalLong uploadLimitBytesPerSecond, List<ChannelHandler> datagramHandlers) {
+public record TransportOptions(
+        OptionalLong uploadLimitBytesPerSecond, List<ChannelHandler> datagramHandlers, Duration maxConnectionAge) {
     /** Below this rate, handshakes and keepalives alone would fill the uplink. */
     public static final long MIN_UPLOAD_LIMIT_BYTES_PER_SECOND = 10_000;
 
-    public static final TransportOptions DEFAULTS = new TransportOptions(OptionalLong.empty(), List.of());
+    public static final TransportOptions DEFAULTS =
+            new TransportOptions(OptionalLong.empty(), List.of(), Duration.ofHours(1));
 
     public TransportOptions {
         if (uploadLimitBytesPerSecond.orElse(Long.MAX_VALUE) < MIN_UPLOAD_LIMIT_BYTES_PER_SECOND) {
@@ -27,10 +31,14 @@ public record TransportOptions(OptionalLong uploadLimitBytesPerSecond, List<Chan
     }
 
     public TransportOptions withUploadLimit(long bytesPerSecond) {
-        return new TransportOptions(OptionalLong.of(bytesPerSecond), datagramHandlers);
+        return new TransportOptions(OptionalLong.of(bytesPerSecond), datagramHandlers, maxConnectionAge);
     }
 
     public TransportOptions withDatagramHandlers(List<ChannelHandler> handlers) {
-        return new TransportOptions(uploadLimitBytesPerSecond, handlers);
+        return new TransportOptions(uploadLimitBytesPerSecond, handlers, maxConnectionAge);
+    }
+
+    TransportOptions withMaxConnectionAge(Duration age) {
+        return new TransportOptions(uploadLimitBytesPerSecond, datagramHandlers, age);
     }
 }

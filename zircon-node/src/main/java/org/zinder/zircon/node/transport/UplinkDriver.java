@@ -87,6 +87,11 @@ final class UplinkDriver {
             scheduler.removeLink(queue.getLink());
             return;
         }
+        if (!queue.getLink().getResumption().isDone()) {
+            scheduler.setSuspended(queue, true);
+            var unused = queue.getLink().getResumption().thenRun(() -> resumeQueue(queue));
+            return;
+        }
 
         try {
             LinkWriter.Slice slice = queue.getLink().writeSlice(queue, pacer.getSliceBytes(connection.isLocal()));
@@ -107,9 +112,13 @@ final class UplinkDriver {
         scheduler.setSuspended(queue, true);
         write.addListener(_ -> {
             finishSlice(queue, write);
-            scheduler.setSuspended(queue, false);
-            submitTask();
+            resumeQueue(queue);
         });
+    }
+
+    private void resumeQueue(FlowQueue<LinkWriter, QueuedMessage> queue) {
+        scheduler.setSuspended(queue, false);
+        submitTask();
     }
 
     private void finishSlice(FlowQueue<LinkWriter, QueuedMessage> queue, ChannelFuture write) {

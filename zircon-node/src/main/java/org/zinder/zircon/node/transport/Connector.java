@@ -1,0 +1,18 @@
+package org.zinder.zircon.node.transport;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.zinder.zircon.core.host.Cancellable;
+
+/** Opens the connections that replace those of existing links. */
+interface Connector {
+    long createDialerId();
+
+    void dial(long id, InetSocketAddress address, HandshakeListener listener);
+
+    /** Until the result is cancelled, an inbound connection with {@code id} goes to {@code listener}. */
+    Cancellable expect(long id, HandshakeListener listener);
+
+    /** The time until the next renewal of a link. It is random, and independent of the link's use. */
+    Duration drawRenewalDelay();
+}

@@ -1,0 +1,14 @@
+package org.zinder.zircon.node.transport;
+
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.wire.Hello;
+
+/** Receives the outcome of one handshake: exactly one call, within {@link Transport#DIAL_TIMEOUT}. */
+interface HandshakeListener {
+    /** Returns the receiver of the connection's messages. */
+    Consumer<Message> onOpened(StreamPool streams, Hello negotiatedProtocol);
+
+    void onFailed();
+}

@@ -1,0 +1,119 @@
+package org.zinder.zircon.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.node.transport.TestNetwork.await;
+import static org.zinder.zircon.node.transport.TestNetwork.createFrame;
+import static org.zinder.zircon.node.transport.TestNetwork.take;
+
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.RenewalMessage;
+import org.zinder.zircon.core.message.RenewalMessage.Step;
+import org.zinder.zircon.node.transport.TestNetwork.LinkEnd;
+import org.zinder.zircon.node.transport.TestNetwork.Node;
+
+@Timeout(120)
+class LinkRenewalTest {
+    private final TestNetwork network = new TestNetwork();
+    private Node acceptor;
+    private LinkEnd local;
+    private LinkEnd remote;
+
+    @AfterEach
+    void closeNetwork() {
+        network.close();
+    }
+
+    @Test
+    void renewalsUnderLoadAndLossDeliverEachMessageOnceAndControlInOrder() throws Exception {
+        Random random = new Random(1);
+        connectNodes(_ -> random.nextInt(50) != 0);
+
+        Set<Connection> connections = new HashSet<>();
+        while (connections.size() < 12) {
+            network.run(() -> connections.addAll(List.of(local.getConnection(), remote.getConnection())));
+            exchangeMessages();
+        }
+
+        network.run(() -> assertThat(connections).filteredOn(Connection::isOpen).hasSizeLessThanOrEqualTo(4));
+        assertThat(acceptor.accepted()).as("the protocol sees one link").isEmpty();
+        network.run(local.link::close);
+        assertThat(await(remote.closed)).isTrue();
+    }
+
+    @Test
+    void linkKeepsItsConnectionWhileTheNewOneCannotBeOpened() throws Exception {
+        Set<Long> dialedIds = ConcurrentHashMap.newKeySet();
+        connectNodes(datagram -> {
+            dialedIds.add(ConnectionIds.readDestinationId(datagram));
+            return dialedIds.size() == 1
+                    || !(ConnectionIds.hasLongHeader(datagram) || ParityDatagram.isParity(datagram));
+        });
+        Connection first = local.getConnection();
+        while (dialedIds.size() < 2) {
+            exchangeMessages();
+        }
+
+        // A later dial fails after the renewal's.
+        assertThat(network.dial(network.startNode(), acceptor.transport().getLocalAddress()))
+                .isEmpty();
+
+        exchangeMessages();
+        network.run(() -> assertThat(local.getConnection()).isSameAs(first));
+    }
+
+    @Test
+    void stepsOutOfOrderAreIgnored() throws Exception {
+        acceptor = network.startNode();
+        local = network.connect(network.startNode(), acceptor);
+        remote = take(acceptor.accepted());
+        List<Message> steps = Stream.of(
+                        Step.DRAINED, Step.END, Step.ACCEPT, Step.OFFER, Step.OFFER, Step.DRAINED, Step.END)
+                .<Message>map(step -> new RenewalMessage(step, -1))
+                .toList();
+
+        network.send(local, TrafficClass.CONTROL, steps);
+        network.send(remote, TrafficClass.CONTROL, steps);
+
+        exchangeMessages();
+    }
+
+    private void connectNodes(Predicate<ByteBuf> reachesAcceptor) throws Exception {
+        TransportOptions options = TransportOptions.DEFAULTS.withUploadLimit(1_000_000);
+        acceptor = network.startNode(
+                TestNetwork.ANY_PORT, options.withDatagramHandlers(List.of(new DatagramFilter(reachesAcceptor))));
+        local = network.connect(
+                network.startNode(TestNetwork.ANY_PORT, options.withMaxConnectionAge(Duration.ofMillis(200))),
+                acceptor);
+        remote = take(acceptor.accepted());
+    }
+
+    private void exchangeMessages() throws Exception {
+        List<Message> control =
+                IntStream.range(0, 60).mapToObj(id -> createFrame(id, 900)).toList();
+        List<Message> chunks =
+                IntStream.range(60, 64).mapToObj(id -> createFrame(id, 32_768)).toList();
+        for (LinkEnd end : List.of(local, remote)) {
+            network.send(end, TrafficClass.FETCH, chunks);
+            network.send(end, TrafficClass.CONTROL, control);
+        }
+        for (LinkEnd end : List.of(local, remote)) {
+            List<Message> received = end.takeMessages(64);
+            assertThat(received.stream().filter(control::contains)).containsExactlyElementsOf(control);
+            assertThat(received).containsAll(chunks);
+        }
+    }
+}
