@@ -32,7 +32,7 @@ class FileWriterTest {
 
     @Test
     void fullWindowBlocksTheProducerUntilAChunkFails() {
-        writer.write(Collections.nCopies(800, chunk), results::add);
+        writer.write(Collections.nCopies(1024, chunk), results::add);
         assertThat(results).isEmpty();
 
         session.inserts.get(5).accept(InsertResult.NETWORK_FULL);
