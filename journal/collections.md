@@ -73,7 +73,8 @@ resolves. On 24 real nodes at a load average of 55 to 68 on 32 cores, before tha
 | Listing | 1.53 / 1.97 | 2.38 / 2.98 |
 | Search | 2.34 / 3.29 | 3.14 / 4.16 |
 
-Keeping pages between requests would save more, and would leave a reader's searches in memory, against `no-traces`.
+After it, both take the same time. A search still misses its p95 of 3 s by up to 0.15 s on that loaded machine, and was not
+measured on an idle one. Keeping pages between requests would save more, and would leave a reader's searches in memory, against `no-traces`.
 
 ## Finding what changed
 
