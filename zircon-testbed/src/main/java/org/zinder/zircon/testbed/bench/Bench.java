@@ -54,7 +54,7 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
         }
     }
 
-    /** Inserts this host's part of {@code plan} through many nodes at once, and replaces {@code corpus.json}. */
+    /** Inserts this host's part of {@code plan} through many nodes at once, and writes {@code corpus.json}. */
     public Path preload(CorpusPlan plan) throws IOException, InterruptedException {
         List<Item> chunks = plan.listChunks(plan.hostIndex());
         List<Item> files = plan.listFiles();
@@ -78,8 +78,16 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
             List<Item> published = sortItems(saved).stream()
                     .filter(item -> item.link() != null)
                     .toList();
-            new Corpus(Corpus.VERSION, plan, published, Map.of(), 0).write(cluster.getDirectory());
+            Corpus corpus = new Corpus(Corpus.VERSION, plan, published, Map.of(), 0);
+            cluster.getDirectory().runLocked(() -> storeCorpus(corpus));
         });
+    }
+
+    private Corpus storeCorpus(Corpus preloaded) throws IOException {
+        ClusterDirectory directory = cluster.getDirectory();
+        Corpus corpus = Corpus.exists(directory) ? preloaded.mergeEarlier(Corpus.read(directory)) : preloaded;
+        corpus.write(directory);
+        return corpus;
     }
 
     /** Runs {@code workload} on the preloaded corpus. Concurrent and later runs read different cold items. */

@@ -1,5 +1,7 @@
 package org.zinder.zircon.testbed.bench;
 
+import java.util.HashMap;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +64,23 @@ public record Corpus(
             case CHUNK_INSERT, DOCUMENT_INSERT -> Integer.MAX_VALUE;
             default -> 0;
         };
+    }
+
+    /** Adds the kinds of content that only {@code earlier} has, if it was preloaded with the same seed and host. */
+    Corpus mergeEarlier(Corpus earlier) {
+        if (!plan.isCompatibleWith(earlier.plan)) {
+            return this;
+        }
+        Stream<Item> keptFiles = earlier.files.stream()
+                .filter(kept -> files.stream().noneMatch(file -> file.series() == kept.series()));
+        Map<RequestKind, Integer> keptReadCounts = new HashMap<>(earlier.readCounts);
+        keptReadCounts.keySet().removeIf(kind -> countItems(kind) > 0);
+        return new Corpus(
+                version,
+                plan.mergeEarlier(earlier.plan),
+                Stream.concat(files.stream(), keptFiles).toList(),
+                keptReadCounts,
+                earlier.lastReadEpochMillis);
     }
 
     Corpus withReads(Map<RequestKind, Integer> newReadCounts, long endEpochMillis) {

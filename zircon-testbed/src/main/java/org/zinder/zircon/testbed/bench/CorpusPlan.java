@@ -92,6 +92,30 @@ public record CorpusPlan(
                 .toList();
     }
 
+    boolean isCompatibleWith(CorpusPlan other) {
+        return seed == other.seed
+                && hostIndex == other.hostIndex
+                && hostCount == other.hostCount
+                && documentBytes == other.documentBytes
+                && videoBytes == other.videoBytes;
+    }
+
+    /** Takes from {@code earlier} each count that is 0 here. */
+    CorpusPlan mergeEarlier(CorpusPlan earlier) {
+        return new CorpusPlan(
+                seed,
+                hostIndex,
+                hostCount,
+                coldChunkCount > 0 ? coldChunkCount : earlier.coldChunkCount,
+                popularChunkCount > 0 ? popularChunkCount : earlier.popularChunkCount,
+                documentCount > 0 ? documentCount : earlier.documentCount,
+                videoCount > 0 ? videoCount : earlier.videoCount,
+                hasSeekVideo || earlier.hasSeekVideo,
+                hasHotFile || earlier.hasHotFile,
+                documentBytes,
+                videoBytes);
+    }
+
     long deriveSeed(Series series) {
         return new SplittableRandom(
                         new SplittableRandom(seed).nextLong() + series.name().hashCode())

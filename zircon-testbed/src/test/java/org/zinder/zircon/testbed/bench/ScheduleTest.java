@@ -86,6 +86,28 @@ class ScheduleTest {
                 .isEqualTo("330f7b00abd2d0670c4f30febf4cae9081d9942cf2369623665859d41c9f3e42");
     }
 
+    @Test
+    void preloadWithTheSameSeedKeepsTheKindsThatItLacks() {
+        Corpus chunks = new Corpus(Corpus.VERSION, createPlan(0), List.of(), Map.of(RequestKind.CHUNK, 45), 1);
+        Corpus videos = createVideoCorpus(7, "first-link");
+
+        Corpus merged = videos.mergeEarlier(chunks);
+
+        assertThat(merged.countItems(RequestKind.CHUNK)).isEqualTo(COLD_CHUNK_COUNT);
+        assertThat(merged.countItems(RequestKind.VIDEO)).isOne();
+        assertThat(merged.readCounts()).isEqualTo(chunks.readCounts());
+        assertThat(chunks.mergeEarlier(merged).files()).isEqualTo(videos.files());
+        assertThat(createVideoCorpus(7, "second-link").mergeEarlier(merged).files())
+                .extracting(Item::link)
+                .containsExactly("second-link");
+        assertThat(createVideoCorpus(8, "other-link").mergeEarlier(merged)).isEqualTo(createVideoCorpus(8, "other-link"));
+    }
+
+    private static Corpus createVideoCorpus(long seed, String link) {
+        CorpusPlan plan = new CorpusPlan(seed, 0, HOST_COUNT, 0, 0, 0, 1, false, false, 1, 1_000_000);
+        return new Corpus(Corpus.VERSION, plan, List.of(plan.listFiles().getFirst().withLink(link)), Map.of(), 0);
+    }
+
     private static CorpusPlan createPlan(int hostIndex) {
         return new CorpusPlan(7, hostIndex, HOST_COUNT, COLD_CHUNK_COUNT, 10, 0, 0, false, false, 1, 1_000_000);
     }
