@@ -62,6 +62,9 @@ final class NeighborSearch {
     private long cursor;
     private boolean stepping;
 
+    /** Only the search of a join ignores overload. All nodes repeat theirs at once after a merge or a mass failure. */
+    private boolean hasCoveredExtent;
+
     /** What a search needs from the owner of the view. */
     interface Listener {
         NeighborView getView();
@@ -132,8 +135,7 @@ final class NeighborSearch {
             repeatAlarm.runWithin(Alarm.addJitter(REPEAT_INTERVAL, host.random()));
         } else if (responsive.isEmpty()) {
             stepAlarm.runWithin(retryBackoff.nextDelay());
-        } else if (verifiedDistance < getAdvertisedDistance()
-                || throttle.tryAcquire(OVERLOADED_STEP_DELAY, stepAlarm)) {
+        } else if (!hasCoveredExtent || throttle.tryAcquire(OVERLOADED_STEP_DELAY, stepAlarm)) {
             sendQuery(view, responsive);
         }
     }
@@ -247,6 +249,7 @@ final class NeighborSearch {
                 cursor = Math.min(end, requiredDistance);
                 if (cursor > verifiedDistance) {
                     verifiedDistance = cursor;
+                    hasCoveredExtent |= cursor >= getAdvertisedDistance();
                     linkedDistance = Math.max(linkedDistance, cursor);
                     repeatAlarm.cancel();
                     repeatAlarm.runWithin(Alarm.addJitter(FOLLOW_UP_DELAY, host.random()));

@@ -52,8 +52,8 @@ final class RingLinks {
 
     private static final Duration OVERLOADED_DIAL_DELAY = Duration.ofSeconds(4);
 
-    /** Dials count as replacements for this long after the loss of a neighbor. */
-    private static final Duration REPLACEMENT_DURATION = Duration.ofMinutes(1);
+    /** A node cannot serve its range before it has its neighbors, so its dials do not wait for this long after it joins. */
+    private static final Duration JOIN_DURATION = Duration.ofSeconds(15);
 
     private static final int MIN_NEIGHBORS_FOR_THROTTLING = Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
 
@@ -80,7 +80,7 @@ final class RingLinks {
     private final SequencedSet<NodeId> unreachableIds = new LinkedHashSet<>(0);
 
     private List<Peer> neighbors = List.of();
-    private long replacingUntilNanos;
+    private long joinedAtNanos;
     private int openQueryCount;
     private boolean joined;
     private int nextColorIndex;
@@ -126,7 +126,6 @@ final class RingLinks {
         }
         boolean neighbor = neighbors.contains(peer);
         if (neighbor && !peer.isOnRing()) {
-            replacingUntilNanos = host.scheduler().getNanoTime() + REPLACEMENT_DURATION.toNanos();
             selectNeighbors();
             lossListener.accept(peer.getContact());
             queryNodeBeyond(peer.getMember());
@@ -136,7 +135,7 @@ final class RingLinks {
                 && (joined ? peer.isOnRing() : peer.isRoutable())
                 && RingSlots.isAmongNearest(location, neighbors, peer.getMember())) {
             // Before its own lookup returns, a node joins only if another node has linked to it for routing.
-            joined = true;
+            markJoined();
             selectNeighbors();
             queryNeighbors(peer);
             stabilizeSoon();
@@ -172,7 +171,7 @@ final class RingLinks {
         }
         boolean wasSettled = isSettled();
         boolean joining = !joined;
-        joined = true;
+        markJoined();
         Map<NodeId, Contact> candidates = new LinkedHashMap<>();
         for (Contact contact : contacts) {
             if (contact.id().equals(peers.getSelf().id())) {
@@ -193,6 +192,13 @@ final class RingLinks {
             changeListener.run();
         } else {
             notifyIfSettledChanged(wasSettled);
+        }
+    }
+
+    private void markJoined() {
+        if (!joined) {
+            joined = true;
+            joinedAtNanos = host.scheduler().getNanoTime();
         }
     }
 
@@ -220,11 +226,11 @@ final class RingLinks {
         startQueuedDials();
     }
 
-    /** A ring with gaps still routes, so an overloaded host replaces lost neighbors one by one. A join does not wait. */
+    /** A ring with gaps still routes, so after a loss or a merge an overloaded host links to its new neighbors one by one. */
     private void startQueuedDials() {
-        boolean replacing = host.scheduler().getNanoTime() < replacingUntilNanos
+        boolean throttled = host.scheduler().getNanoTime() - joinedAtNanos > JOIN_DURATION.toNanos()
                 && neighbors.size() >= MIN_NEIGHBORS_FOR_THROTTLING;
-        while (!queuedDials.isEmpty() && (!replacing || throttle.tryAcquire(OVERLOADED_DIAL_DELAY, dialAlarm))) {
+        while (!queuedDials.isEmpty() && (!throttled || throttle.tryAcquire(OVERLOADED_DIAL_DELAY, dialAlarm))) {
             queuedDials.removeFirst().run();
         }
     }

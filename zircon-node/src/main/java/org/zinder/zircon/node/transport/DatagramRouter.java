@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.link.HandshakeLimiter;
 
 /**
  * Passes each inbound datagram to the dialer's or the acceptor's codec, which share the socket. A datagram that belongs
@@ -33,6 +34,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     private final ParityDecoder parityDecoder = new ParityDecoder();
     private final Map<Long, HandshakeListener> expectedListenersById = new HashMap<>();
     private @Nullable HandshakeListener acceptor;
+    private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(System.nanoTime());
     private int batchAdmissionCount;
 
     /** Set while the acceptor's codec reads the first datagram of this handler's connection. */
@@ -105,7 +107,9 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         if (currentAcceptor == null
                 || batchAdmissionCount >= MAX_ADMISSIONS_PER_BATCH
                 || !admission.isValidInitial(packet.content(), id)
-                || !linkContext.connections().canAccept(packet.sender())) {
+                || !linkContext.connections().canAccept(packet.sender())
+                || !handshakeLimiter.tryAdmit(
+                        System.nanoTime(), linkContext.monitor().getEventLoopLagNanos())) {
             return;
         }
         admission.recordAdmission(id);

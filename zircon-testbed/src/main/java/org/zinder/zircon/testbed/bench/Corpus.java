@@ -1,12 +1,12 @@
 package org.zinder.zircon.testbed.bench;
 
-import java.util.HashMap;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.zinder.zircon.testbed.cluster.ClusterDirectory;
 import org.zinder.zircon.testbed.cluster.JsonFiles;
 import org.zinder.zircon.testbed.load.RequestKind;
@@ -71,8 +71,8 @@ public record Corpus(
         if (!plan.isCompatibleWith(earlier.plan)) {
             return this;
         }
-        Stream<Item> keptFiles = earlier.files.stream()
-                .filter(kept -> files.stream().noneMatch(file -> file.series() == kept.series()));
+        Stream<Item> keptFiles =
+                earlier.files.stream().filter(kept -> files.stream().noneMatch(file -> file.series() == kept.series()));
         Map<RequestKind, Integer> keptReadCounts = new HashMap<>(earlier.readCounts);
         keptReadCounts.keySet().removeIf(kind -> countItems(kind) > 0);
         return new Corpus(

@@ -68,7 +68,10 @@ final class Dial extends Event {
             return;
         }
         NodeProcess acceptor = target.findRunningProcess();
-        if (acceptor == null || !isPathOpen() || !acceptor.transport.admits(dialer.node)) {
+        if (acceptor == null
+                || !isPathOpen()
+                || !acceptor.transport.admits(dialer.node)
+                || (!admitted && !queued && !acceptor.transport.tryStartHandshake())) {
             scheduleAtTarget(retransmissionNanos);
             retransmissionNanos *= 2;
             return;

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.link.HandshakeLimiter;
 import org.zinder.zircon.testbed.impairment.NatKind;
 
 /** The socket of one node process: its open links, its NAT mappings and its downlink. */
@@ -17,6 +18,7 @@ final class SimulatedTransport implements Transport {
     private final NodeProcess process;
     private final @Nullable LinkSweep sweep;
     private final List<SimulatedLink> openLinks = new ArrayList<>();
+    private final HandshakeLimiter handshakeLimiter;
     private final double downlinkNanosPerByte;
 
     /** When the NAT stops admitting each node that was dialed or punched toward, by node index. */
@@ -28,6 +30,7 @@ final class SimulatedTransport implements Transport {
     SimulatedTransport(NodeProcess process) {
         this.process = process;
         this.sweep = process.core == null ? null : new LinkSweep(process, process.core);
+        this.handshakeLimiter = new HandshakeLimiter(process.getNanoTime());
         this.downlinkNanosPerByte = 1e9 / process.node.getConditions().downlinkBytesPerSecond();
     }
 
@@ -79,6 +82,10 @@ final class SimulatedTransport implements Transport {
                     case SYMMETRIC -> false;
                     case PORT_RESTRICTED -> dialer.getConditions().natKind() != NatKind.SYMMETRIC && hasMapping(dialer);
                 };
+    }
+
+    boolean tryStartHandshake() {
+        return handshakeLimiter.tryAdmit(process.getNanoTime(), getLagNanos());
     }
 
     void accept(Link link) {

@@ -100,12 +100,14 @@ class ScheduleTest {
         assertThat(createVideoCorpus(7, "second-link").mergeEarlier(merged).files())
                 .extracting(Item::link)
                 .containsExactly("second-link");
-        assertThat(createVideoCorpus(8, "other-link").mergeEarlier(merged)).isEqualTo(createVideoCorpus(8, "other-link"));
+        assertThat(createVideoCorpus(8, "other-link").mergeEarlier(merged))
+                .isEqualTo(createVideoCorpus(8, "other-link"));
     }
 
     private static Corpus createVideoCorpus(long seed, String link) {
         CorpusPlan plan = new CorpusPlan(seed, 0, HOST_COUNT, 0, 0, 0, 1, false, false, 1, 1_000_000);
-        return new Corpus(Corpus.VERSION, plan, List.of(plan.listFiles().getFirst().withLink(link)), Map.of(), 0);
+        return new Corpus(
+                Corpus.VERSION, plan, List.of(plan.listFiles().getFirst().withLink(link)), Map.of(), 0);
     }
 
     private static CorpusPlan createPlan(int hostIndex) {

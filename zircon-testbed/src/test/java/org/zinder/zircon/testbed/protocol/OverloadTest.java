@@ -21,10 +21,13 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.HostModel;
+import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 class OverloadTest {
+    private static final HostModel SLOW_HOSTS = new HostModel(5, 160_000, 0);
+
     @Test
     void overloadedNodeJoinsWithFewerDialsAndCatchesUpAfterwards() {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 300)) {
@@ -101,30 +104,14 @@ class OverloadTest {
     /** With fixed timeouts and rebuilding at full speed, 60% of these fetches fail. */
     @Test
     void saturatedSurvivorsOfALostFifthKeepServingChunksAndRebuild() {
-        HostModel hosts = new HostModel(5, 160_000, 0);
-        try (SimulatedNetwork network = new SimulatedNetwork(3, NetworkProfile.REFERENCE, hosts, 1)) {
-            for (int step = 0; step < 40; step++) {
-                network.addNodes(hosts.sharedCoreCount(), Role.PUBLISHER);
-                network.runFor(Duration.ofSeconds(5));
-            }
-            network.runFor(Networks.JOIN_TIMEOUT);
-            List<ChunkKey> keys =
-                    Networks.saveChunks(network, network.getNodes().get(1), 100);
-            network.runFor(Networks.JOIN_TIMEOUT);
+        try (SimulatedNetwork network = new SimulatedNetwork(3, NetworkProfile.REFERENCE, SLOW_HOSTS, 1)) {
+            List<ChunkKey> keys = populateSharedCores(network);
 
             // Nodes are assigned to cores round-robin, so this removes one whole core.
             Networks.selectFifth(network).forEach(SimulatedNode::crash);
             List<SimulatedNode> survivors = network.getRunningNodes();
-            List<FetchResult> results = new ArrayList<>();
             int fetchCount = 6 * survivors.size();
-            for (int index = 0; index < fetchCount; index++) {
-                ChunkSession session = survivors
-                        .get(index % survivors.size())
-                        .getProtocolNode()
-                        .getSharedSession();
-                session.fetch(keys.get(index % keys.size()), ChunkSession.Urgency.INTERACTIVE, results::add);
-                network.runFor(Duration.ofMinutes(1).dividedBy(fetchCount));
-            }
+            List<FetchResult> results = fetchForOneMinute(network, survivors, keys, fetchCount);
             network.runFor(Duration.ofMinutes(3));
 
             assertThat(results).hasSize(fetchCount).doesNotContain(FetchResult.NOT_FOUND);
@@ -132,6 +119,52 @@ class OverloadTest {
             assertThat(survivors)
                     .allMatch(node -> getStatus(node).ready() && getStatus(node).tunnelCount() >= 8);
         }
+    }
+
+    @Test
+    void saturatedMinorityKeepsServingChunksWhileTheRingsMerge() {
+        try (SimulatedNetwork network = new SimulatedNetwork(3, NetworkProfile.REFERENCE, SLOW_HOSTS, 1)) {
+            List<ChunkKey> keys = populateSharedCores(network);
+            List<SimulatedNode> minority = Networks.selectFifth(network);
+            network.partition(minority, PartitionDirection.BOTH);
+            network.runFor(Duration.ofMinutes(2));
+
+            network.heal();
+            int fetchCount = 6 * minority.size();
+            List<FetchResult> results = fetchForOneMinute(network, minority, keys, fetchCount);
+            network.runFor(Duration.ofMinutes(3));
+
+            assertThat(results).hasSize(fetchCount).doesNotContain(FetchResult.NOT_FOUND);
+            assertThat(Collections.frequency(results, FetchResult.RETRY_LATER)).isLessThanOrEqualTo(fetchCount / 20);
+            assertThat(minority)
+                    .allMatch(node ->
+                            getStatus(node).ready() && getStatus(node).storage().synced());
+        }
+    }
+
+    /** Starts 40 nodes on each core, and returns the keys of 100 saved chunks. */
+    private static List<ChunkKey> populateSharedCores(SimulatedNetwork network) {
+        for (int step = 0; step < 40; step++) {
+            network.addNodes(SLOW_HOSTS.sharedCoreCount(), Role.PUBLISHER);
+            network.runFor(Duration.ofSeconds(5));
+        }
+        network.runFor(Networks.JOIN_TIMEOUT);
+        List<ChunkKey> keys = Networks.saveChunks(network, network.getNodes().get(1), 100);
+        network.runFor(Networks.JOIN_TIMEOUT);
+        return keys;
+    }
+
+    /** The last results are added to the returned list as the network runs on. */
+    private static List<FetchResult> fetchForOneMinute(
+            SimulatedNetwork network, List<SimulatedNode> readers, List<ChunkKey> keys, int fetchCount) {
+        List<FetchResult> results = new ArrayList<>();
+        for (int index = 0; index < fetchCount; index++) {
+            ChunkSession session =
+                    readers.get(index % readers.size()).getProtocolNode().getSharedSession();
+            session.fetch(keys.get(index % keys.size()), ChunkSession.Urgency.INTERACTIVE, results::add);
+            network.runFor(Duration.ofMinutes(1).dividedBy(fetchCount));
+        }
+        return results;
     }
 
     private static Host wrapHost(Host host, AtomicBoolean overloaded) {
