@@ -29,7 +29,7 @@ final class LatencyTable {
             case HOT_DOCUMENT -> "hot-file";
             case CHUNK_INSERT -> "insert";
             case DOCUMENT_INSERT -> "publish";
-            default -> kind.toString();
+            default -> kind.getLabel();
         };
     }
 

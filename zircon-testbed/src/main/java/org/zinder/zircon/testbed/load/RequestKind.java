@@ -44,8 +44,8 @@ public enum RequestKind {
         return this == CHUNK_INSERT || this == DOCUMENT_INSERT;
     }
 
-    @Override
-    public String toString() {
+    /** The name in reports. It is not {@code toString}, which Jackson would write to the files. */
+    public String getLabel() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 }

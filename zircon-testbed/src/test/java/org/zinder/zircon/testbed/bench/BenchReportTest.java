@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.testbed.bench.BenchReport.Latencies;
 import org.zinder.zircon.testbed.load.RequestKind;
 
@@ -37,6 +40,31 @@ class BenchReportTest {
         assertThat(report.events()).containsExactly(new BenchReport.Event(5, 0, "node 9 crashed"));
         assertThat(report.formatText()).contains("FAILED", "false not-found 1");
         assertThat(report.formatJson()).contains("\"p99Millis\" : null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COLD_CHUNK",
+                "POPULAR_CHUNK",
+                "DOCUMENT",
+                "VIDEO",
+                "FIRST_MEGABYTE",
+                "SEEK",
+                "HOT_FILE",
+                "INSERT",
+                "PUBLISH"
+            })
+    void everyKindOfVersion1KeepsItsRow(String storedKind) throws IOException {
+        try (InputStream fixture = BenchReportTest.class.getResourceAsStream("history-v1.jsonl");
+                OutputStream file = new GZIPOutputStream(Files.newOutputStream(directory.resolve("a.jsonl.gz")))) {
+            file.write(new String(fixture.readAllBytes(), UTF_8)
+                    .replace("COLD_CHUNK", storedKind)
+                    .getBytes(UTF_8));
+        }
+
+        assertThat(readReport().phases().getFirst().latencies().getLast().kind())
+                .isEqualToIgnoringCase(storedKind.replace('_', '-'));
     }
 
     @Test

@@ -80,7 +80,7 @@ class ScheduleTest {
         }
         Corpus corpus = Corpus.read(new ClusterDirectory(directory));
 
-        assertThat(corpus.readCounts()).containsEntry(RequestKind.CHUNK, 2);
+        assertThat(corpus.readCounts()).containsEntry(RequestKind.CHUNK, 2).containsEntry(RequestKind.DOCUMENT, 1);
         assertThat(NodeClients.computeKey(corpus.plan().getColdChunk(2).generateBlock(0))
                         .toHex())
                 .isEqualTo("330f7b00abd2d0670c4f30febf4cae9081d9942cf2369623665859d41c9f3e42");

@@ -31,7 +31,7 @@ final class RequestStatistics {
     /** The summaries of the kinds that have samples, by name. */
     Map<String, Latency> summarizeKinds() {
         Map<String, Latency> summaries = new LinkedHashMap<>();
-        millisByKind.forEach((kind, samples) -> summaries.put(kind.toString(), summarizeSamples(samples)));
+        millisByKind.forEach((kind, samples) -> summaries.put(kind.getLabel(), summarizeSamples(samples)));
         return summaries;
     }
 
