@@ -33,7 +33,7 @@ final class Connection {
     /** quiche widens a connection's receive window up to this size, which Netty cannot configure. */
     private static final int MAX_CONNECTION_WINDOW_BYTES = 24 << 20;
 
-    final Liveness liveness = new Liveness(System.nanoTime());
+    final Liveness liveness;
     final ReceiveMeter receiveMeter = new ReceiveMeter();
     final RedundancyState redundancy = new RedundancyState();
 
@@ -56,6 +56,7 @@ final class Connection {
     Connection(EventLoop eventLoop, long id, InetSocketAddress remoteAddress) {
         this.eventLoop = eventLoop;
         this.id = id;
+        this.liveness = new Liveness(System.nanoTime(), ConnectionIds.isDialer(id));
         this.remoteAddress = remoteAddress;
         this.handshakeTimeout = eventLoop.schedule(
                 () -> close("the handshake timed out"), Transport.DIAL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);

@@ -9,13 +9,20 @@ final class Liveness {
     /** While an answer is overdue, further probes replace QUIC's exponentially backed-off ones. */
     private static final long REPROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The acceptor waits this much longer, so that the keepalives of both ends do not cross. */
+    private static final Duration ACCEPTOR_DELAY = Duration.ofSeconds(1);
+
+    private final long idleNanos;
     private long receiveNanos;
     private long deadlineNanos;
     private long reprobeNanos;
     private long keepaliveNanos;
     private boolean isAwaitingAnswer;
 
-    Liveness(long nowNanos) {
+    Liveness(long nowNanos, boolean isDialer) {
+        idleNanos = Link.KEEPALIVE_INTERVAL
+                .plus(isDialer ? Duration.ZERO : ACCEPTOR_DELAY)
+                .toNanos();
         keepaliveNanos = nowNanos - Link.SILENCE_TIMEOUT.toNanos();
         receiveNanos = nowNanos;
     }
@@ -50,8 +57,6 @@ final class Liveness {
     }
 
     boolean needsProbe(long nowNanos) {
-        return isAwaitingAnswer
-                ? nowNanos - reprobeNanos >= 0
-                : nowNanos - receiveNanos >= Link.KEEPALIVE_INTERVAL.toNanos();
+        return isAwaitingAnswer ? nowNanos - reprobeNanos >= 0 : nowNanos - receiveNanos >= idleNanos;
     }
 }

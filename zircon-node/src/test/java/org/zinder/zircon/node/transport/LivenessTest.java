@@ -9,7 +9,7 @@ class LivenessTest {
     private static final long KEEPALIVE_NANOS = Link.KEEPALIVE_INTERVAL.toNanos();
     private static final long SILENCE_NANOS = Link.SILENCE_TIMEOUT.toNanos();
 
-    private final Liveness liveness = new Liveness(0);
+    private final Liveness liveness = new Liveness(0, true);
 
     @Test
     void idleLinkIsProbedAndDoesNotExpire() {
@@ -31,5 +31,14 @@ class LivenessTest {
         liveness.recordSend(0);
         liveness.recordReceive(1);
         assertThat(liveness.isExpired(SILENCE_NANOS)).isFalse();
+    }
+
+    @Test
+    void acceptorProbesOnlyIfTheDialersKeepaliveIsOverdue() {
+        Liveness acceptor = new Liveness(0, false);
+        assertThat(acceptor.needsProbe(Link.KEEPALIVE_INTERVAL.plusMillis(900).toNanos()))
+                .isFalse();
+        assertThat(acceptor.needsProbe(Link.KEEPALIVE_INTERVAL.plusSeconds(1).toNanos()))
+                .isTrue();
     }
 }
