@@ -2,15 +2,18 @@ package org.zinder.zircon.testbed.audit;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Guesses a label from one feature, split into deciles. It selects the feature and the rule on every second sample, and
- * is scored on the others, so that noise does not count as success.
+ * Guesses a label from one feature, split into deciles, or from all features. It is trained and scored on separate
+ * samples, so that noise does not count as success.
  */
 @SuppressWarnings("ArrayRecordComponent") // No record here is compared or hashed.
 final class Classifier {
@@ -52,7 +55,33 @@ final class Classifier {
 
     private record Rule(Share training, Share test) {}
 
+    /** The test samples, grouped by the score of a model over all features. */
+    record Ranking(NavigableMap<Double, List<Sample>> samplesByScore) {
+        /** The precision at the highest threshold that finds the share {@code recall} of the positive samples. */
+        Share getPrecision(double recall) {
+            double requiredCount = recall * samplesByScore.values().stream().mapToLong(Ranking::countPositives).sum();
+            long positiveCount = 0;
+            long guessCount = 0;
+            for (List<Sample> tied : samplesByScore.descendingMap().values()) {
+                if (positiveCount < requiredCount) {
+                    positiveCount += countPositives(tied);
+                    guessCount += tied.size();
+                }
+            }
+            return Share.of(positiveCount, guessCount);
+        }
+
+        private static long countPositives(List<Sample> samples) {
+            return samples.stream().filter(Sample::positive).count();
+        }
+    }
+
     private Classifier() {}
+
+    static Ranking rankSamples(List<Sample> training, List<Sample> test) {
+        BoostedTrees model = new BoostedTrees(training);
+        return new Ranking(new TreeMap<>(test.stream().collect(Collectors.groupingBy(sample -> model.computeScore(sample.features())))));
+    }
 
     /** The precision of the most precise bin. */
     static Share measurePrecision(List<Sample> samples) {

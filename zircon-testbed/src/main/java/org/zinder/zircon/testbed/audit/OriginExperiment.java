@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Link;
@@ -34,12 +35,29 @@ final class OriginExperiment {
 
     private static final Duration REACTION_TIME = Duration.ofSeconds(30);
     private static final Duration CONTROL_TIME = Duration.ofMinutes(3);
-    private static final int TRIALS_PER_DOWNLOAD = 10;
+    private static final int TRIALS_PER_DOWNLOAD = 2;
     private static final int BREAK_COUNT = 3;
+    private static final List<Integer> RECALL_PERCENTAGES = List.of(10, 50, 90);
+
+    private static final List<FeatureSet> FEATURE_SETS = List.of(
+            new FeatureSet("chunks, batches, speed class and round trip", Burst::listVolumeFeatures),
+            new FeatureSet("tunnels that are active together", Burst::listSiblingFeatures),
+            new FeatureSet("the timing of requests, probes and cancellations", Burst::listTimingFeatures),
+            new FeatureSet("the replacement of tunnels", Burst::listReplacementFeatures),
+            new FeatureSet("the link's tunnels, downloads and request ids", Burst::listLinkFeatures),
+            new FeatureSet("all features", Burst::listAllFeatures));
 
     private final AuditNetwork network;
     private final int downloadCount;
     private List<StemObserver> observers = List.of();
+
+    private record FeatureSet(String name, Function<Burst, double[]> extractor) {
+        List<Sample> listSamples(List<Burst> bursts) {
+            return bursts.stream()
+                    .map(burst -> new Sample(burst.isFromReader(), extractor.apply(burst)))
+                    .toList();
+        }
+    }
 
     private OriginExperiment(AuditNetwork network, AuditOptions options) {
         this.network = network;
@@ -61,33 +79,23 @@ final class OriginExperiment {
                 Finding.createReported("owner guessed blindly", Share.measure(idle, tunnel -> tunnel.fromOwner)),
                 new Finding(
                         "owner guessed from the fields of the offer and of the neighbor's status",
-                        measure(idle, OriginExperiment::listFields),
+                        measure(idle, Observation::listFields),
                         MAX_FIELD_PRECISION,
                         fieldControl),
                 new Finding(
                         "owner guessed from the time between the handshake and the next frame or close",
-                        measure(idle, OriginExperiment::listHandshakeDelays),
+                        measure(idle, Observation::listHandshakeDelays),
                         MAX_HANDSHAKE_PRECISION,
                         handshakeControl),
                 Finding.createReported(
                         "owner guessed from the number of tunnels from the neighbor",
                         measure(idle, tunnel -> new double[] {tunnel.siblings.size(), tunnel.tunnelId}))));
         findings.addAll(measureDownloads());
+        // The stem nodes also see how the tunnels of the last downloads are replaced.
+        network.simulator.runFor(ROTATION_TIME);
+        findings.addAll(measureBursts());
         findings.add(measureRebuilds());
         return findings;
-    }
-
-    /** The tunnel id counts the requests that the stem node itself has received, so it is scored as volume. */
-    private static double[] listFields(Observation tunnel) {
-        return new double[] {
-            tunnel.query.handshakeOffer().getSizeBytes(),
-            tunnel.status.uplinkBytesPerSecond(),
-            tunnel.status.reachability() == PeerStatus.Reachability.DIRECT ? 1 : 0
-        };
-    }
-
-    private static double[] listHandshakeDelays(Observation tunnel) {
-        return new double[] {tunnel.firstFrameDelay, tunnel.siblingCloseDelay};
     }
 
     private List<Finding> measureDownloads() {
@@ -100,6 +108,31 @@ final class OriginExperiment {
                 Finding.createReported(
                         "reader guessed from the time between a chunk and the next request",
                         measure(used, tunnel -> new double[] {tunnel.nextRequestDelay})));
+    }
+
+    /** Half of the stem nodes supply the training samples, and the others the test samples. */
+    private List<Finding> measureBursts() {
+        List<Burst> training = listBursts(0);
+        List<Burst> test = listBursts(1);
+        List<Finding> findings = new ArrayList<>();
+        findings.add(Finding.createReported("reader guessed blindly", Share.measure(test, Burst::isFromReader)));
+        for (FeatureSet features : FEATURE_SETS) {
+            Classifier.Ranking ranking = Classifier.rankSamples(features.listSamples(training), features.listSamples(test));
+            for (int percentage : RECALL_PERCENTAGES) {
+                findings.add(Finding.createReported(
+                        "reader guessed at " + percentage + "% recall from " + features.name(),
+                        ranking.getPrecision(percentage / 100.0)));
+            }
+        }
+        return findings;
+    }
+
+    private List<Burst> listBursts(int indexParity) {
+        return IntStream.range(0, observers.size())
+                .filter(index -> index % 2 == indexParity)
+                .mapToObj(observers::get)
+                .flatMap(observer -> observer.listBursts().stream())
+                .toList();
     }
 
     private Finding measureRebuilds() {
@@ -131,7 +164,7 @@ final class OriginExperiment {
                 .map(sender -> sender.observer)
                 .toList();
         network.simulator.runFor(ROTATION_TIME.dividedBy(2));
-        return measure(listTunnels(tunnel -> tunnel.answeredAtNanos >= 0), OriginExperiment::listHandshakeDelays);
+        return measure(listTunnels(tunnel -> tunnel.answeredAtNanos >= 0), Observation::listHandshakeDelays);
     }
 
     private void runDownloads(BiConsumer<SimulatedNode, List<ChunkKey>> startDownload) {

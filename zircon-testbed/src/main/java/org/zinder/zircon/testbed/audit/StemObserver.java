@@ -1,19 +1,24 @@
 package org.zinder.zircon.testbed.audit;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.zinder.zircon.core.egress.FlowIds;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.testbed.audit.StemEvent.Kind;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
@@ -21,6 +26,9 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 final class StemObserver implements Interceptor {
     /** The value of a delay whose event has not happened. */
     static final double NEVER = Double.MAX_VALUE;
+
+    /** A chunk with packet headers and link parity. */
+    private static final double CHUNK_WIRE_BYTES = 1.2 * Chunk.SIZE_BYTES;
 
     final List<Observation> observations = new ArrayList<>();
 
@@ -35,14 +43,19 @@ final class StemObserver implements Interceptor {
         final Query.OpenTunnel query;
         final PeerStatus status;
         final boolean fromOwner;
+        final List<StemEvent> events = new ArrayList<>(4);
 
         /** All tunnels from the same neighbor, this one included. */
         final List<Observation> siblings;
+
+        /** The minimum. The link's smoothed estimate is longer, and would hide every immediate reaction. */
+        long linkRoundTripNanos;
 
         long answeredAtNanos = -1;
         long firstChunkAtNanos = -1;
         long brokenAtNanos = -1;
         int chunkCount;
+        int speedClass;
         boolean closed;
 
         /** From the handshake's answer to this tunnel's first frame, and to the close of any sibling. */
@@ -66,11 +79,46 @@ final class StemObserver implements Interceptor {
                     .getMember()
                     .equals(link.getRemoteMember());
         }
+
+        /** The tunnel id counts the requests that the stem node itself has received, so it is scored as volume. */
+        double[] listFields() {
+            return new double[] {
+                query.handshakeOffer().getSizeBytes(),
+                status.uplinkBytesPerSecond(),
+                status.reachability() == PeerStatus.Reachability.DIRECT ? 1 : 0
+            };
+        }
+
+        double[] listHandshakeDelays() {
+            return new double[] {firstFrameDelay, siblingCloseDelay};
+        }
+
+        double getChunkNanos() {
+            return 1e9 * CHUNK_WIRE_BYTES / Uplinks.getClassBytesPerSecond(speedClass);
+        }
+
+        private void addEvent(long atNanos, Kind kind) {
+            if (!closed) {
+                events.add(new StemEvent(atNanos, kind, this));
+                closed = kind == Kind.CLOSE;
+            }
+        }
     }
 
     StemObserver(AuditNetwork network, SimulatedNode node) {
         this.network = network;
         this.node = node;
+    }
+
+    List<Burst> listBursts() {
+        return observations.stream()
+                .filter(tunnel -> tunnel.equals(tunnel.siblings.getFirst()))
+                .map(first -> first.siblings.stream()
+                        .flatMap(tunnel -> tunnel.events.stream())
+                        .sorted(Comparator.comparingLong(StemEvent::atNanos))
+                        .toList())
+                .flatMap(linkEvents -> Burst.listBursts(linkEvents).stream())
+                .toList();
     }
 
     /** Closes a random open tunnel toward its owner. */
@@ -90,13 +138,21 @@ final class StemObserver implements Interceptor {
         long nowNanos = node.getScheduler().getNanoTime();
         for (Observation tunnel : observationsByLink.getOrDefault(link, List.of())) {
             switch (message) {
-                case Message.Response(int id, Answer.TunnelOpened _)
-                when id == tunnel.tunnelId -> tunnel.answeredAtNanos = nowNanos;
-                case Message.TunnelClose(int id, boolean towardExit) ->
-                    tunnel.closed |= id == tunnel.tunnelId && !towardExit;
+                case Message.Response(int id, Answer.TunnelOpened answer)
+                when id == tunnel.tunnelId -> {
+                    tunnel.answeredAtNanos = nowNanos;
+                    tunnel.speedClass = answer.speedClass();
+                }
+                case Message.Response(int id, var _) when id == tunnel.tunnelId -> tunnel.addEvent(nowNanos, Kind.CLOSE);
+                case Message.TunnelClose(int id, boolean towardExit)
+                when id == tunnel.tunnelId && !towardExit -> tunnel.addEvent(nowNanos, Kind.CLOSE);
                 case Message.TunnelFrame(int id, boolean towardExit, Opaque frame)
-                when id == tunnel.tunnelId && !towardExit && frame.getSizeBytes() > Chunk.SIZE_BYTES -> {
-                    if (tunnel.chunkCount++ == 0) {
+                when id == tunnel.tunnelId && !towardExit -> {
+                    boolean hasChunk = frame.getSizeBytes() > Chunk.SIZE_BYTES;
+                    tunnel.addEvent(
+                            nowNanos + link.getQueueDelayNanos(FlowIds.of(id, false)),
+                            hasChunk ? Kind.CHUNK : Kind.SMALL_REPLY);
+                    if (hasChunk && tunnel.chunkCount++ == 0) {
                         tunnel.firstChunkAtNanos = nowNanos;
                     }
                 }
@@ -108,30 +164,38 @@ final class StemObserver implements Interceptor {
 
     @Override
     public void onReceive(Link link, Message message, Link.Listener protocol) {
-        observationsByLink.getOrDefault(link, List.of()).forEach(tunnel -> recordDelays(tunnel, message));
+        observationsByLink.getOrDefault(link, List.of()).forEach(tunnel -> recordMessage(tunnel, message));
         // A node without a ring position relays nothing, and its guards know that.
         if (message instanceof Message.Request(int tunnelId, Query.OpenTunnel query)
                 && query.position() == Query.TunnelPosition.STEM
                 && HostTap.findStatus(link) instanceof PeerStatus status
                 && status.reachability() != PeerStatus.Reachability.NONE) {
             List<Observation> siblings = observationsByLink.computeIfAbsent(link, _ -> new ArrayList<>());
-            siblings.add(new Observation(link, tunnelId, query, status, siblings));
-            observations.add(siblings.getLast());
+            Observation tunnel = new Observation(link, tunnelId, query, status, siblings);
+            tunnel.linkRoundTripNanos = network.simulator.getRoundTripNanos(node, network.getRemoteNode(link));
+            tunnel.addEvent(node.getScheduler().getNanoTime(), Kind.OFFER);
+            siblings.add(tunnel);
+            observations.add(tunnel);
         }
         protocol.onMessage(message);
     }
 
-    private void recordDelays(Observation tunnel, Message message) {
+    private void recordMessage(Observation tunnel, Message message) {
+        long nowNanos = node.getScheduler().getNanoTime();
         switch (message) {
-            case Message.TunnelFrame(int id, boolean towardExit, var _)
+            case Message.TunnelCancel(int id) when id == tunnel.tunnelId -> tunnel.addEvent(nowNanos, Kind.CANCEL);
+            case Message.TunnelFrame(int id, boolean towardExit, Opaque frame)
             when id == tunnel.tunnelId && towardExit -> {
+                tunnel.addEvent(nowNanos, frame.getSizeBytes() < TunnelMessage.BATCH_SIZE_BYTES ? Kind.SMALL_REQUEST : Kind.BATCH);
                 tunnel.firstFrameDelay = Math.min(tunnel.firstFrameDelay, measureDelay(tunnel, tunnel.answeredAtNanos));
                 tunnel.nextRequestDelay =
                         Math.min(tunnel.nextRequestDelay, measureDelay(tunnel, tunnel.firstChunkAtNanos));
             }
             case Message.TunnelClose(int id, boolean towardExit)
             when towardExit -> {
-                tunnel.closed |= id == tunnel.tunnelId;
+                if (id == tunnel.tunnelId) {
+ tunnel.addEvent(nowNanos, Kind.CLOSE);
+}
                 tunnel.siblingCloseDelay =
                         Math.min(tunnel.siblingCloseDelay, measureDelay(tunnel, tunnel.answeredAtNanos));
             }
@@ -141,13 +205,9 @@ final class StemObserver implements Interceptor {
         }
     }
 
-    /**
-     * A message that arrives within the minimal round trip is no reaction to the event. The link's smoothed estimate is
-     * longer, and would hide every immediate reaction.
-     */
+    /** A message that arrives within the link's round trip is no reaction to the event. */
     private double measureDelay(Observation tunnel, long eventAtNanos) {
-        long roundTripNanos = network.simulator.getRoundTripNanos(node, network.getRemoteNode(tunnel.link));
-        long delayNanos = node.getScheduler().getNanoTime() - eventAtNanos - roundTripNanos;
+        long delayNanos = node.getScheduler().getNanoTime() - eventAtNanos - tunnel.linkRoundTripNanos;
         return eventAtNanos < 0 || delayNanos < 0 ? NEVER : delayNanos;
     }
 }
