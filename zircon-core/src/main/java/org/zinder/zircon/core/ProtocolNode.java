@@ -41,6 +41,7 @@ import org.zinder.zircon.core.storage.Storage;
 import org.zinder.zircon.core.storage.StorageStatus;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Counters;
+import org.zinder.zircon.core.transfer.DecoyScheduler;
 import org.zinder.zircon.core.tunnel.Directory;
 import org.zinder.zircon.core.tunnel.Tunnels;
 
@@ -62,6 +63,7 @@ public final class ProtocolNode {
     private final Storage storage;
     private final Tunnels tunnels;
     private final Client client;
+    private final DecoyScheduler decoys;
     private final BulletinGossip bulletins;
     private SizeHistory savedSizeHistory;
 
@@ -84,6 +86,7 @@ public final class ProtocolNode {
         this.storage = new Storage(host, settings, ring, peers, dialer, router::routeFromExit, counters);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
+        this.decoys = new DecoyScheduler(host, client);
     }
 
     /** Starts listening and joins the network. */
@@ -262,6 +265,11 @@ public final class ProtocolNode {
         @Override
         public void onEntrySeedChanged() {
             saveAlarm.runWithin(0);
+        }
+
+        @Override
+        public void onDownloadServed(int chunkCount, double share) {
+            decoys.offerDecoy(chunkCount, share);
         }
 
         @Override

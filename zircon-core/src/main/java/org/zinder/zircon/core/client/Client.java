@@ -40,6 +40,10 @@ public final class Client {
         return pool.hasTwoExitColors();
     }
 
+    public boolean isIdle() {
+        return scheduler.isIdle();
+    }
+
     public int getTunnelCount() {
         return pool.countUsable();
     }

@@ -94,6 +94,10 @@ public final class RequestScheduler {
         pool.releaseTunnels(owner);
     }
 
+    public boolean isIdle() {
+        return requests.isEmpty();
+    }
+
     private void runRoundSoon() {
         if (!requests.isEmpty()) {
             roundAlarm.runWithin(0);

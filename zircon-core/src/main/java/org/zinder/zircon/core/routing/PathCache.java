@@ -34,11 +34,14 @@ final class PathCache {
     private static final long SLOW_ENTRY_LIFETIME_NANOS = Duration.ofSeconds(10).toNanos();
 
     /**
-     * A smaller network caches a proportional share of the keys. There the chunks of one download queue at the same
+     * A smaller network caches only a share of the keys. There the chunks of one download queue at the same
      * holders, and the reader's guard is linked to many hops that would replay that delay ({@code deniable}). Most of
      * its nodes hold a part of any large file, so a crowd is spread without caches (journal/privacy-audit.md).
      */
     private static final double FULL_CACHING_NETWORK_SIZE = 8_000;
+
+    /** The share falls linearly to 0 at this size. */
+    private static final double MIN_CACHING_NETWORK_SIZE = 1_000;
 
     private final Scheduler scheduler;
     private final IntSupplier networkSize;
@@ -125,7 +128,8 @@ final class PathCache {
     /** A new draw for each fetch would leak: a repeated request would be a hit more often after an earlier fetch. */
     private boolean isCacheable(ChunkKey key) {
         return Locations.getClockwiseFraction(keyOffset, key.word1())
-                < networkSize.getAsInt() / FULL_CACHING_NETWORK_SIZE;
+                < (networkSize.getAsInt() - MIN_CACHING_NETWORK_SIZE)
+                        / (FULL_CACHING_NETWORK_SIZE - MIN_CACHING_NETWORK_SIZE);
     }
 
     /**

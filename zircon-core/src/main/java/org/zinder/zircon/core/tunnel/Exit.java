@@ -11,7 +11,6 @@ import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
-import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ColorSet;
@@ -24,8 +23,9 @@ final class Exit implements Segment.Receiver {
 
     private static final int MAX_PARENT_COUNT = 4;
 
-    private final Router router;
-    private final ExitPacer pacer;
+    private final Context context;
+    private final ExitFetcher fetcher;
+    private final ServedDownload download = new ServedDownload();
     private final Cryptography.TunnelCipher cipher;
     private final Segment segment;
     private final Cancellable expiry;
@@ -41,19 +41,21 @@ final class Exit implements Segment.Receiver {
 
     private record ParentFetch(KeyPath path, ColorSet allowedColors) {}
 
-    Exit(
+    /** What all exits of one node share. */
+    record Context(
             Scheduler scheduler,
             SegmentTable segmentTable,
             Router router,
             ExitPacer pacer,
-            Peer middle,
-            int tunnelId,
-            Cryptography.TunnelCipher cipher) {
-        this.router = router;
-        this.pacer = pacer;
+            LatencyHistory latencies,
+            Tunnels.Listener listener) {}
+
+    Exit(Context context, Peer middle, int tunnelId, Cryptography.TunnelCipher cipher) {
+        this.context = context;
+        this.fetcher = new ExitFetcher(context.scheduler(), context.router(), context.latencies());
         this.cipher = cipher;
-        this.segment = segmentTable.addInboundSegment(middle, tunnelId, this);
-        this.expiry = scheduler.schedule(Tunnels.MAX_TUNNEL_LIFETIME, this::close);
+        this.segment = context.segmentTable().addInboundSegment(middle, tunnelId, this);
+        this.expiry = context.scheduler().schedule(Tunnels.MAX_TUNNEL_LIFETIME, this::close);
     }
 
     @Override
@@ -76,14 +78,14 @@ final class Exit implements Segment.Receiver {
     @Override
     public void onCancel() {
         cancellationCount++;
-        endRequests(pacer.removeFetches(this));
+        endRequests(context.pacer().removeFetches(this));
     }
 
     private void handleSubmit(TunnelMessage.Submit submit) {
         send(new TunnelMessage.Receipt(submit.requestId()));
         startRequest(
                 submit.requestId(),
-                callback -> router.routeFromExit(submit.operation(), submit.allowedColors(), callback));
+                callback -> context.router().routeFromExit(submit.operation(), submit.allowedColors(), callback));
     }
 
     private void handleBatch(TunnelMessage.FetchBatch batch) {
@@ -92,12 +94,16 @@ final class Exit implements Segment.Receiver {
         for (KeyPath path : batch.paths()) {
             startRequest(
                     requestId++,
-                    callback -> pacer.addFetch(
-                            this,
-                            onEnd -> fetchPath(path, batch.allowedColors(), answer -> {
-                                onEnd.run();
-                                callback.accept(answer);
-                            })));
+                    callback -> context.pacer()
+                            .addFetch(
+                                    this,
+                                    onEnd -> fetchPath(path, batch.allowedColors(), answer -> {
+                                        if (answer instanceof FetchResult.Found) {
+                                            download.addPath(path);
+                                        }
+                                        onEnd.run();
+                                        callback.accept(answer);
+                                    })));
         }
     }
 
@@ -120,13 +126,14 @@ final class Exit implements Segment.Receiver {
         openRequestCount -= count;
         if (openRequestCount == 0) {
             parents.clear();
+            download.clearParent();
         }
     }
 
     /** An absent parent says nothing about its children, since it may be one mirror of a root. */
     private void fetchPath(KeyPath path, ColorSet allowedColors, Consumer<Answer> callback) {
         if (!(path.findParent() instanceof KeyPath parentPath)) {
-            router.routeFromExit(new Operation.Fetch(path.baseKey()), allowedColors, callback);
+            fetcher.fetchChunk(path.baseKey(), allowedColors, callback);
             return;
         }
         fetchParent(new ParentFetch(parentPath, allowedColors), answer -> {
@@ -162,8 +169,12 @@ final class Exit implements Segment.Receiver {
 
     private void close() {
         closed = true;
-        pacer.removeFetches(this);
+        context.pacer().removeFetches(this);
         expiry.cancel();
         segment.close();
+        if (!download.isEmpty()) {
+            fetcher.saveLatencies();
+            context.listener().onDownloadServed(download.estimateChunkCount(), download.estimateShare());
+        }
     }
 }

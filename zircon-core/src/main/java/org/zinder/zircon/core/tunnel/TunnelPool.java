@@ -5,9 +5,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Counters;
@@ -27,6 +31,9 @@ public final class TunnelPool {
 
     /** Enough tunnels that no file has used, to stripe the next file over several guards. */
     public static final int MIN_FREE_COUNT = 4;
+
+    /** Ends the search for exits of a third color in a network that has none. */
+    private static final int MAX_COLOR_REDRAW_COUNT = 16;
 
     private static final int MAX_COUNT = 2 * TARGET_COUNT;
 
@@ -55,6 +62,7 @@ public final class TunnelPool {
     private final List<Peer> buildingGuards = new ArrayList<>(0);
     private final List<Peer> failedGuards = new ArrayList<>(0);
     private int delayedCloseCount;
+    private int colorRedrawCount;
     private boolean everBuilt;
     private Runnable changeListener = () -> {};
 
@@ -164,10 +172,14 @@ public final class TunnelPool {
         }
     }
 
-    private int countMissing() {
-        List<Tunnel> current = active.stream()
+    private List<Tunnel> listCurrentTunnels() {
+        return active.stream()
                 .filter(tunnel -> tunnel.isUsable() && !expired.contains(tunnel))
                 .toList();
+    }
+
+    private int countMissing() {
+        List<Tunnel> current = listCurrentTunnels();
         int unownedCount =
                 (int) current.stream().filter(tunnel -> tunnel.owner == null).count();
         int unusedGuardCount = (int) tunnels.listLinkedGuards().stream()
@@ -241,6 +253,22 @@ public final class TunnelPool {
         }
     }
 
+    /** With exits of all three other colors, one refusing coordinator cannot block a confirmation. */
+    private void redrawForMissingColor() {
+        List<Tunnel> current = listCurrentTunnels();
+        Map<Color, List<Tunnel>> tunnelsByColor = current.stream()
+                .collect(Collectors.groupingBy(Tunnel::getExitColor, TreeMap::new, Collectors.toList()));
+        if (tunnelsByColor.size() == Color.COUNT - 1) {
+            colorRedrawCount = 0;
+        } else if (current.size() >= TARGET_COUNT && colorRedrawCount < MAX_COLOR_REDRAW_COUNT) {
+            colorRedrawCount++;
+            Collections.max(tunnelsByColor.values(), Comparator.comparingInt(List::size)).stream()
+                    .filter(Tunnel::isFree)
+                    .findFirst()
+                    .ifPresent(this::expireTunnel);
+        }
+    }
+
     private void onBuilt(Peer guard, @Nullable Channel channel) {
         buildingGuards.remove(guard);
         maintainSoon();
@@ -260,6 +288,7 @@ public final class TunnelPool {
         Tunnel tunnel = new Tunnel(host, channel, this::onHealthChanged);
         active.add(tunnel);
         expireSurplus();
+        redrawForMissingColor();
         scheduleExpiry(tunnel, MEAN_LIFETIME);
         // The handshake's duration includes waits at relays. The delay keeps the probe from revealing the stem length.
         host.scheduler().schedule(Alarm.addJitter(MEAN_FIRST_PROBE_DELAY, host.random()), tunnel::probe);

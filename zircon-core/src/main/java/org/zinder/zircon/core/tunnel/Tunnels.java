@@ -39,7 +39,6 @@ public final class Tunnels {
 
     private final Host host;
     private final PeerTable peers;
-    private final Router router;
     private final Listener listener;
     private final SegmentTable segmentTable = new SegmentTable();
     private final GuardSet guards;
@@ -47,7 +46,7 @@ public final class Tunnels {
     private final GuardLoad guardLoad;
     private final Relay.Context relayContext;
     private final TunnelAdmission admission;
-    private final ExitPacer exitPacer;
+    private final Exit.Context exitContext;
     private final Alarm settledAlarm;
     private int sizeAtLastDraw;
     private int lastNeighborCount;
@@ -61,6 +60,9 @@ public final class Tunnels {
         void onNetworkGrown();
 
         void onGuardLoadChanged(int guardLoad);
+
+        /** This node was the exit for {@code share} of a download of about {@code chunkCount} chunks. */
+        void onDownloadServed(int chunkCount, double share);
     }
 
     public Tunnels(
@@ -73,14 +75,19 @@ public final class Tunnels {
             Listener listener) {
         this.host = host;
         this.peers = peers;
-        this.router = router;
         this.listener = listener;
         this.guards = new GuardSet(
                 host, peers, dialer, new GuardSampler(host.random(), peers, guardDirectory), this::onGuardsChanged);
         this.guardLoad = new GuardLoad(host.scheduler(), this::countGuardClients, listener::onGuardLoadChanged);
         this.spares = new SpareLinks(host, peers, dialer, directory);
         this.relayContext = new Relay.Context(host, peers.getSelf().color(), segmentTable, guards, spares);
-        this.exitPacer = new ExitPacer(host);
+        this.exitContext = new Exit.Context(
+                host.scheduler(),
+                segmentTable,
+                router,
+                new ExitPacer(host),
+                new LatencyHistory(host.random()),
+                listener);
         this.admission = new TunnelAdmission(host.scheduler(), segmentTable, dialer);
         this.settledAlarm = new Alarm(host.scheduler(), this::redrawAllGuards);
     }
@@ -212,7 +219,7 @@ public final class Tunnels {
         if (acceptance == null) {
             refuse(middle, tunnelId);
         } else {
-            var _ = new Exit(host.scheduler(), segmentTable, router, exitPacer, middle, tunnelId, acceptance.cipher());
+            var _ = new Exit(exitContext, middle, tunnelId, acceptance.cipher());
             middle.respond(
                     tunnelId,
                     new Answer.TunnelOpened(

@@ -82,7 +82,7 @@ class PathCacheTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, 10, 45", "2000, 210, 290", "8000, 1000, 1000"})
+    @CsvSource({"1000, 0, 0", "2750, 210, 290", "8000, 1000, 1000"})
     void smallNetworkCachesAFixedShareOfTheKeys(int size, int minCachedCount, int maxCachedCount) {
         networkSize = size;
         List<ChunkKey> keys = IntStream.range(0, 1_000)

@@ -62,7 +62,9 @@ final class BoostedTrees {
             }
             Node tree = buildTree(sortedRows, MAX_DEPTH);
             trees.add(tree);
-            Arrays.setAll(scores, row -> scores[row] + tree.computeScore(samples.get(row).features()));
+            Arrays.setAll(
+                    scores,
+                    row -> scores[row] + tree.computeScore(samples.get(row).features()));
         }
     }
 
@@ -110,7 +112,8 @@ final class BoostedTrees {
             lowerResidualSum += residuals[row];
             lowerHessianSum += hessians[row];
             double threshold = samples.get(row).features()[featureIndex];
-            if (lowerCount >= MIN_LEAF_SIZE && threshold < samples.get(rows[lowerCount]).features()[featureIndex]) {
+            if (lowerCount >= MIN_LEAF_SIZE
+                    && threshold < samples.get(rows[lowerCount]).features()[featureIndex]) {
                 double gain = computeGain(lowerResidualSum, lowerHessianSum)
                         + computeGain(residualSum - lowerResidualSum, hessianSum - lowerHessianSum)
                         - computeGain(residualSum, hessianSum);

@@ -10,18 +10,19 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.testbed.audit.StemEvent.Kind;
 import org.zinder.zircon.testbed.audit.StemObserver.Observation;
 
 /**
  * One download as a stem node sees it: consecutive frames on the link from one neighbor, with at least one chunk. Only
- * {@link #isFromReader} uses knowledge that the node lacks. Times are in nanoseconds from the first frame.
+ * {@link #isFromReader} and {@link #isDecoy} use knowledge that the node lacks. Times are in nanoseconds from the first frame.
  */
 final class Burst {
     private static final long MAX_GAP_NANOS = Duration.ofMillis(1500).toNanos();
     private static final long SIMULTANEOUS_NANOS = Duration.ofMillis(15).toNanos();
     private static final List<Duration> WINDOWS =
-            List.of(Duration.ofSeconds(10), Duration.ofMinutes(1), Duration.ofMinutes(4), Duration.ofMinutes(15));
+            List.of(Duration.ofSeconds(10), Duration.ofMinutes(1), Duration.ofMinutes(4));
 
     private final List<StemEvent> linkEvents;
     private final List<StemEvent> events;
@@ -38,7 +39,8 @@ final class Burst {
                 .filter(hasKind(Kind.CHUNK))
                 .map(StemEvent::tunnel)
                 .toList();
-        this.tunnel = Collections.max(carriers, Comparator.comparingInt(other -> Collections.frequency(carriers, other)));
+        this.tunnel =
+                Collections.max(carriers, Comparator.comparingInt(other -> Collections.frequency(carriers, other)));
     }
 
     /** {@code linkEvents} are all events of one link, in the order of time. */
@@ -46,7 +48,8 @@ final class Burst {
         List<List<StemEvent>> groups = new ArrayList<>();
         for (StemEvent event : linkEvents) {
             if (event.kind() != Kind.OFFER && event.kind() != Kind.CLOSE) {
-                if (groups.isEmpty() || event.atNanos() - groups.getLast().getLast().atNanos() > MAX_GAP_NANOS) {
+                if (groups.isEmpty()
+                        || event.atNanos() - groups.getLast().getLast().atNanos() > MAX_GAP_NANOS) {
                     groups.add(new ArrayList<>());
                 }
                 groups.getLast().add(event);
@@ -59,10 +62,24 @@ final class Burst {
     }
 
     boolean isFromReader() {
-        return events.stream().filter(hasKind(Kind.CHUNK)).anyMatch(event -> event.tunnel().fromOwner);
+        return events.stream()
+                .filter(hasKind(Kind.CHUNK))
+                .anyMatch(event -> event.tunnel().fromOwner && !event.decoy());
     }
 
-    double[] listAllFeatures() {
+    boolean isDecoy() {
+        return events.stream().filter(hasKind(Kind.CHUNK)).allMatch(StemEvent::decoy);
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    Link getLink() {
+        return tunnel.link;
+    }
+
+    double[] listFeatures() {
         return Stream.of(
                         listVolumeFeatures(),
                         listSiblingFeatures(),
@@ -76,7 +93,7 @@ final class Burst {
     }
 
     /** A reader assigns chunks by a tunnel's whole round trip and speed, of which the stem node knows a part. */
-    double[] listVolumeFeatures() {
+    private double[] listVolumeFeatures() {
         long chunkCount = listTimes(events, hasKind(Kind.CHUNK)).count();
         return new double[] {
             chunkCount,
@@ -91,18 +108,19 @@ final class Burst {
         };
     }
 
-    double[] listSiblingFeatures() {
+    private double[] listSiblingFeatures() {
         return new double[] {
             countTunnels(this::isInitial), countTunnels(hasKind(Kind.CHUNK)), countTunnels(StemEvent::isRequest)
         };
     }
 
-    double[] listTimingFeatures() {
+    private double[] listTimingFeatures() {
         DoubleStream.Builder features = DoubleStream.builder()
                 .add(findMinimum(listTunnelTimes(hasKind(Kind.CHUNK))))
                 .add(listTunnelTimes(hasKind(Kind.CHUNK)).max().orElseThrow() + tunnel.linkRoundTripNanos);
         for (Kind kind : List.of(Kind.SMALL_REQUEST, Kind.BATCH, Kind.CANCEL)) {
-            double[] times = listTunnelTimes(hasKind(kind).and(event -> !isInitial(event))).toArray();
+            double[] times = listTunnelTimes(hasKind(kind).and(event -> !isInitial(event)))
+                    .toArray();
             double[] delays = DoubleStream.of(times).map(this::measureReaction).toArray();
             double longestDelay = DoubleStream.of(delays).max().orElse(NEVER);
             // A timeout that is derived from the whole round trip shows the part that the stem node does not know.
@@ -116,32 +134,39 @@ final class Burst {
         return features.build().toArray();
     }
 
-    double[] listReplacementFeatures() {
+    private double[] listReplacementFeatures() {
         double closeTime = findMinimum(listTimes(linkEvents, hasKind(Kind.CLOSE).and(this::isInTunnel)));
         double[] offerTimes = listTimes(linkEvents, hasKind(Kind.OFFER)).toArray();
         return DoubleStream.concat(
                         DoubleStream.of(
                                 closeTime,
                                 findMinimum(DoubleStream.of(offerTimes).filter(time -> time > 0)),
-                                findMinimum(DoubleStream.of(offerTimes).map(time -> closeTime - time).filter(delay -> delay > 0))),
-                        WINDOWS.stream().mapToDouble(window -> DoubleStream.of(offerTimes)
-                                .filter(time -> time > 0 && time < window.toNanos())
-                                .count()))
+                                findMinimum(DoubleStream.of(offerTimes)
+                                        .map(time -> closeTime - time)
+                                        .filter(delay -> delay > 0))),
+                        WINDOWS.stream()
+                                .mapToDouble(window -> DoubleStream.of(offerTimes)
+                                        .filter(time -> time > 0 && time < window.toNanos())
+                                        .count()))
                 .toArray();
     }
 
     /** The fewer tunnels and downloads a neighbor relays over this link, the more likely is a download its own. */
-    double[] listLinkFeatures() {
+    private double[] listLinkFeatures() {
         Predicate<StemEvent> isOtherChunk = hasKind(Kind.CHUNK).and(event -> !isInTunnel(event));
         return DoubleStream.concat(
                         DoubleStream.of(
                                 tunnel.tunnelId,
                                 tunnel.siblings.size(),
-                                tunnel.siblings.stream().filter(sibling -> sibling.chunkCount > 0).count(),
+                                (double) tunnel.siblings.stream()
+                                        .filter(sibling -> sibling.chunkCount > 0)
+                                        .count(),
                                 findMinimum(listTimes(linkEvents, isOtherChunk).map(Math::abs)),
-                                startNanos - tunnel.answeredAtNanos,
-                                countOpenTunnels(0)),
-                        WINDOWS.stream().mapToDouble(window -> countOpenTunnels(-window.toNanos()) + countOpenTunnels(window.toNanos())))
+                                (double) (startNanos - tunnel.answeredAtNanos),
+                                (double) countOpenTunnels(0)),
+                        WINDOWS.stream()
+                                .mapToDouble(window ->
+                                        countOpenTunnels(-window.toNanos()) + countOpenTunnels(window.toNanos())))
                 .toArray();
     }
 
@@ -160,8 +185,12 @@ final class Burst {
     }
 
     private long countOpenTunnels(long atTime) {
-        return listTimes(linkEvents, hasKind(Kind.OFFER)).filter(time -> time < atTime).count()
-                - listTimes(linkEvents, hasKind(Kind.CLOSE)).filter(time -> time < atTime).count();
+        return listTimes(linkEvents, hasKind(Kind.OFFER))
+                        .filter(time -> time < atTime)
+                        .count()
+                - listTimes(linkEvents, hasKind(Kind.CLOSE))
+                        .filter(time -> time < atTime)
+                        .count();
     }
 
     private long countTunnels(Predicate<StemEvent> filter) {

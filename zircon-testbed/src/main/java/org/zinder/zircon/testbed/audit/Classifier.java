@@ -59,7 +59,10 @@ final class Classifier {
     record Ranking(NavigableMap<Double, List<Sample>> samplesByScore) {
         /** The precision at the highest threshold that finds the share {@code recall} of the positive samples. */
         Share getPrecision(double recall) {
-            double requiredCount = recall * samplesByScore.values().stream().mapToLong(Ranking::countPositives).sum();
+            double requiredCount = recall
+                    * samplesByScore.values().stream()
+                            .mapToLong(Ranking::countPositives)
+                            .sum();
             long positiveCount = 0;
             long guessCount = 0;
             for (List<Sample> tied : samplesByScore.descendingMap().values()) {
@@ -80,7 +83,8 @@ final class Classifier {
 
     static Ranking rankSamples(List<Sample> training, List<Sample> test) {
         BoostedTrees model = new BoostedTrees(training);
-        return new Ranking(new TreeMap<>(test.stream().collect(Collectors.groupingBy(sample -> model.computeScore(sample.features())))));
+        return new Ranking(new TreeMap<>(
+                test.stream().collect(Collectors.groupingBy(sample -> model.computeScore(sample.features())))));
     }
 
     /** The precision of the most precise bin. */

@@ -8,14 +8,12 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
-import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -29,39 +27,28 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 final class OriginExperiment {
     private static final double MAX_FIELD_PRECISION = 0.55;
     private static final double MAX_HANDSHAKE_PRECISION = 0.60;
+    private static final double MAX_READER_PRECISION = 0.70;
 
     /** Every node replaces all its tunnels in this time. */
     private static final Duration ROTATION_TIME = Duration.ofMinutes(15);
 
+    /** The stem nodes also see how the tunnels of the last downloads are replaced. */
+    private static final Duration REPLACEMENT_TIME = Duration.ofMinutes(4);
+
     private static final Duration REACTION_TIME = Duration.ofSeconds(30);
     private static final Duration CONTROL_TIME = Duration.ofMinutes(3);
     private static final int TRIALS_PER_DOWNLOAD = 2;
+    private static final int TRIALS_PER_CONTROL_DOWNLOAD = 10;
     private static final int BREAK_COUNT = 3;
-    private static final List<Integer> RECALL_PERCENTAGES = List.of(10, 50, 90);
-
-    private static final List<FeatureSet> FEATURE_SETS = List.of(
-            new FeatureSet("chunks, batches, speed class and round trip", Burst::listVolumeFeatures),
-            new FeatureSet("tunnels that are active together", Burst::listSiblingFeatures),
-            new FeatureSet("the timing of requests, probes and cancellations", Burst::listTimingFeatures),
-            new FeatureSet("the replacement of tunnels", Burst::listReplacementFeatures),
-            new FeatureSet("the link's tunnels, downloads and request ids", Burst::listLinkFeatures),
-            new FeatureSet("all features", Burst::listAllFeatures));
+    private static final List<Integer> RECALL_PERCENTAGES = List.of(10, 50);
 
     private final AuditNetwork network;
-    private final int downloadCount;
+    private final AuditOptions options;
     private List<StemObserver> observers = List.of();
-
-    private record FeatureSet(String name, Function<Burst, double[]> extractor) {
-        List<Sample> listSamples(List<Burst> bursts) {
-            return bursts.stream()
-                    .map(burst -> new Sample(burst.isFromReader(), extractor.apply(burst)))
-                    .toList();
-        }
-    }
 
     private OriginExperiment(AuditNetwork network, AuditOptions options) {
         this.network = network;
-        this.downloadCount = options.trialCount() / TRIALS_PER_DOWNLOAD;
+        this.options = options;
     }
 
     static List<Finding> run(AuditNetwork network, AuditOptions options) {
@@ -91,48 +78,47 @@ final class OriginExperiment {
                         "owner guessed from the number of tunnels from the neighbor",
                         measure(idle, tunnel -> new double[] {tunnel.siblings.size(), tunnel.tunnelId}))));
         findings.addAll(measureDownloads());
-        // The stem nodes also see how the tunnels of the last downloads are replaced.
-        network.simulator.runFor(ROTATION_TIME);
-        findings.addAll(measureBursts());
         findings.add(measureRebuilds());
         return findings;
     }
 
+    /** The control is a stem node that recognizes every decoy. */
     private List<Finding> measureDownloads() {
-        runDownloads(AuditNetwork::startDownload);
-        List<Observation> used = listTunnels(tunnel -> tunnel.chunkCount > 0);
-        return List.of(
-                Finding.createReported(
-                        "reader guessed from the volume of a tunnel during a download",
-                        measure(used, tunnel -> new double[] {tunnel.chunkCount})),
-                Finding.createReported(
-                        "reader guessed from the time between a chunk and the next request",
-                        measure(used, tunnel -> new double[] {tunnel.nextRequestDelay})));
-    }
-
-    /** Half of the stem nodes supply the training samples, and the others the test samples. */
-    private List<Finding> measureBursts() {
-        List<Burst> training = listBursts(0);
-        List<Burst> test = listBursts(1);
-        List<Finding> findings = new ArrayList<>();
-        findings.add(Finding.createReported("reader guessed blindly", Share.measure(test, Burst::isFromReader)));
-        for (FeatureSet features : FEATURE_SETS) {
-            Classifier.Ranking ranking = Classifier.rankSamples(features.listSamples(training), features.listSamples(test));
-            for (int percentage : RECALL_PERCENTAGES) {
-                findings.add(Finding.createReported(
-                        "reader guessed at " + percentage + "% recall from " + features.name(),
-                        ranking.getPrecision(percentage / 100.0)));
-            }
+        // This takes 21 minutes, after which decoys have nearly reached their steady rate.
+        runDownloads(options.nodeCount() / 2, AuditNetwork::startDownload);
+        long startNanos = network.simulator.getNanoTime();
+        runDownloads(options.trialCount() / TRIALS_PER_DOWNLOAD, AuditNetwork::startDownload);
+        long endNanos = network.simulator.getNanoTime() - REACTION_TIME.toNanos();
+        network.simulator.runFor(REPLACEMENT_TIME);
+        List<Burst> bursts = observers.stream()
+                .flatMap(observer -> observer.listBursts().stream())
+                .filter(burst -> burst.getStartNanos() >= startNanos && burst.getStartNanos() < endNanos)
+                .toList();
+        Classifier.Ranking ranking = rankBursts(bursts);
+        Classifier.Ranking control =
+                rankBursts(bursts.stream().filter(burst -> !burst.isDecoy()).toList());
+        List<Finding> findings = new ArrayList<>(List.of(
+                Finding.createReported("downloads that are decoys", Share.measure(bursts, Burst::isDecoy)),
+                Finding.createReported("reader guessed blindly", Share.measure(bursts, Burst::isFromReader))));
+        for (int percentage : RECALL_PERCENTAGES) {
+            findings.add(new Finding(
+                    "reader of a document guessed from all features, at " + percentage + "% recall",
+                    ranking.getPrecision(percentage / 100.0),
+                    MAX_READER_PRECISION,
+                    control.getPrecision(percentage / 100.0)));
         }
         return findings;
     }
 
-    private List<Burst> listBursts(int indexParity) {
-        return IntStream.range(0, observers.size())
-                .filter(index -> index % 2 == indexParity)
-                .mapToObj(observers::get)
-                .flatMap(observer -> observer.listBursts().stream())
-                .toList();
+    /** The split is by neighbor, so that no download is a positive sample in both the training and the test set. */
+    private Classifier.Ranking rankBursts(List<Burst> bursts) {
+        List<Sample> training = new ArrayList<>();
+        List<Sample> test = new ArrayList<>();
+        for (Burst burst : bursts) {
+            (network.getRemoteNode(burst.getLink()).getIndex() % 2 == 0 ? training : test)
+                    .add(new Sample(burst.isFromReader(), burst.listFeatures()));
+        }
+        return Classifier.rankSamples(training, test);
     }
 
     private Finding measureRebuilds() {
@@ -151,7 +137,7 @@ final class OriginExperiment {
         Map<ChunkKey, Member> readerByKey = new HashMap<>();
         List<HopLimitObserver> hops =
                 network.installInterceptors(_ -> new HopLimitObserver(readerByKey, new ArrayList<>()));
-        runDownloads((reader, keys) -> {
+        runDownloads(options.trialCount() / TRIALS_PER_CONTROL_DOWNLOAD, (reader, keys) -> {
             keys.forEach(key -> readerByKey.put(key, reader.getMember()));
             network.startPlainDownload(reader, keys);
         });
@@ -167,7 +153,7 @@ final class OriginExperiment {
         return measure(listTunnels(tunnel -> tunnel.answeredAtNanos >= 0), Observation::listHandshakeDelays);
     }
 
-    private void runDownloads(BiConsumer<SimulatedNode, List<ChunkKey>> startDownload) {
+    private void runDownloads(int downloadCount, BiConsumer<SimulatedNode, List<ChunkKey>> startDownload) {
         network.runTrials(downloadCount, AuditNetwork.DOCUMENT_CHUNK_COUNT, REACTION_TIME, () -> {
             SimulatedNode reader = network.drawNode();
             startDownload.accept(reader, network.drawKeys(AuditNetwork.DOCUMENT_CHUNK_COUNT));

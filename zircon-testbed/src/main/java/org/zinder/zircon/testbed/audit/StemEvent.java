@@ -2,8 +2,12 @@ package org.zinder.zircon.testbed.audit;
 
 import org.zinder.zircon.testbed.audit.StemObserver.Observation;
 
-/** A message of {@code tunnel} that a stem node received from its predecessor, or sent to it. */
-record StemEvent(long atNanos, Kind kind, Observation tunnel) {
+/**
+ * A message of {@code tunnel} that a stem node received from its predecessor, or sent to it.
+ *
+ * @param decoy whether it carries padding, which the stem node cannot see
+ */
+record StemEvent(long atNanos, Kind kind, Observation tunnel, boolean decoy) {
     /** Frames are sealed, so their kind follows from their direction and padded size. */
     enum Kind {
         OFFER,

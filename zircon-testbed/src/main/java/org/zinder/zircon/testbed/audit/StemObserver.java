@@ -12,12 +12,14 @@ import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Padding;
 import org.zinder.zircon.testbed.audit.StemEvent.Kind;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -52,7 +54,6 @@ final class StemObserver implements Interceptor {
         long linkRoundTripNanos;
 
         long answeredAtNanos = -1;
-        long firstChunkAtNanos = -1;
         long brokenAtNanos = -1;
         int chunkCount;
         int speedClass;
@@ -62,9 +63,6 @@ final class StemObserver implements Interceptor {
         double firstFrameDelay = NEVER;
 
         double siblingCloseDelay = NEVER;
-
-        /** From the first chunk to the next request. */
-        double nextRequestDelay = NEVER;
 
         /** From {@link #breakTunnel} to the neighbor's next offer. */
         double rebuildDelay = NEVER;
@@ -99,7 +97,7 @@ final class StemObserver implements Interceptor {
 
         private void addEvent(long atNanos, Kind kind) {
             if (!closed) {
-                events.add(new StemEvent(atNanos, kind, this));
+                events.add(new StemEvent(atNanos, kind, this, false));
                 closed = kind == Kind.CLOSE;
             }
         }
@@ -143,18 +141,19 @@ final class StemObserver implements Interceptor {
                     tunnel.answeredAtNanos = nowNanos;
                     tunnel.speedClass = answer.speedClass();
                 }
-                case Message.Response(int id, var _) when id == tunnel.tunnelId -> tunnel.addEvent(nowNanos, Kind.CLOSE);
+                case Message.Response(int id, var _)
+                when id == tunnel.tunnelId -> tunnel.addEvent(nowNanos, Kind.CLOSE);
                 case Message.TunnelClose(int id, boolean towardExit)
                 when id == tunnel.tunnelId && !towardExit -> tunnel.addEvent(nowNanos, Kind.CLOSE);
                 case Message.TunnelFrame(int id, boolean towardExit, Opaque frame)
                 when id == tunnel.tunnelId && !towardExit -> {
                     boolean hasChunk = frame.getSizeBytes() > Chunk.SIZE_BYTES;
-                    tunnel.addEvent(
+                    tunnel.events.add(new StemEvent(
                             nowNanos + link.getQueueDelayNanos(FlowIds.of(id, false)),
-                            hasChunk ? Kind.CHUNK : Kind.SMALL_REPLY);
-                    if (hasChunk && tunnel.chunkCount++ == 0) {
-                        tunnel.firstChunkAtNanos = nowNanos;
-                    }
+                            hasChunk ? Kind.CHUNK : Kind.SMALL_REPLY,
+                            tunnel,
+                            hasPadding(frame)));
+                    tunnel.chunkCount += hasChunk ? 1 : 0;
                 }
                 default -> {}
             }
@@ -180,22 +179,28 @@ final class StemObserver implements Interceptor {
         protocol.onMessage(message);
     }
 
+    private static boolean hasPadding(Opaque frame) {
+        return SimulatedCryptography.revealPlaintext(frame)
+                        instanceof TunnelMessage.Result(var _, FetchResult.Found(Chunk chunk))
+                && chunk.matchesKey(Padding.KEY);
+    }
+
     private void recordMessage(Observation tunnel, Message message) {
         long nowNanos = node.getScheduler().getNanoTime();
         switch (message) {
             case Message.TunnelCancel(int id) when id == tunnel.tunnelId -> tunnel.addEvent(nowNanos, Kind.CANCEL);
             case Message.TunnelFrame(int id, boolean towardExit, Opaque frame)
             when id == tunnel.tunnelId && towardExit -> {
-                tunnel.addEvent(nowNanos, frame.getSizeBytes() < TunnelMessage.BATCH_SIZE_BYTES ? Kind.SMALL_REQUEST : Kind.BATCH);
+                tunnel.addEvent(
+                        nowNanos,
+                        frame.getSizeBytes() < TunnelMessage.BATCH_SIZE_BYTES ? Kind.SMALL_REQUEST : Kind.BATCH);
                 tunnel.firstFrameDelay = Math.min(tunnel.firstFrameDelay, measureDelay(tunnel, tunnel.answeredAtNanos));
-                tunnel.nextRequestDelay =
-                        Math.min(tunnel.nextRequestDelay, measureDelay(tunnel, tunnel.firstChunkAtNanos));
             }
             case Message.TunnelClose(int id, boolean towardExit)
             when towardExit -> {
                 if (id == tunnel.tunnelId) {
- tunnel.addEvent(nowNanos, Kind.CLOSE);
-}
+                    tunnel.addEvent(nowNanos, Kind.CLOSE);
+                }
                 tunnel.siblingCloseDelay =
                         Math.min(tunnel.siblingCloseDelay, measureDelay(tunnel, tunnel.answeredAtNanos));
             }

@@ -10,6 +10,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeyPath;
 import org.zinder.zircon.core.model.KeySlot;
+import org.zinder.zircon.core.model.Padding;
 
 /** A chunk without bytes. As with a real chunk, it is the right one exactly if its key is the requested key. */
 public record SimulatedChunk(ChunkKey key) implements Chunk {
@@ -31,6 +32,7 @@ public record SimulatedChunk(ChunkKey key) implements Chunk {
             case TunnelMessage.FetchBatch batch ->
                 batch.paths().stream()
                         .flatMap(path -> listKeys(path).stream())
+                        .filter(key -> !key.equals(Padding.KEY))
                         .distinct()
                         .toList();
             case null, default -> List.of();

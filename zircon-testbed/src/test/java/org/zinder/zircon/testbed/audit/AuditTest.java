@@ -38,11 +38,20 @@ class AuditTest {
         // reactions.
         assertThat(findings.getLast().measured().value()).isGreaterThan(0.9);
         assertThat(findings)
-                .filteredOn(finding -> finding.limit() != null)
+                .filteredOn(finding ->
+                        finding.limit() != null && finding.description().startsWith("owner"))
                 .hasSize(2)
                 .allSatisfy(finding -> {
                     assertThat(finding.measured().value()).isLessThan(0.7);
                     assertThat(finding.control().value()).isGreaterThan(0.7);
+                });
+        // The test set has only about 80 downloads, so the standard error of this precision is 8 points.
+        assertThat(findings)
+                .filteredOn(finding -> finding.description().endsWith("50% recall"))
+                .singleElement()
+                .satisfies(finding -> {
+                    assertThat(finding.measured().value()).isLessThan(0.88);
+                    assertThat(finding.control().value()).isGreaterThan(0.95);
                 });
     }
 
@@ -67,6 +76,22 @@ class AuditTest {
     }
 
     @Test
+    void modelCombinesFeaturesAndDoesNotLearnNoise() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Sample> noise = new ArrayList<>();
+        List<Sample> signal = new ArrayList<>();
+        for (int count = 0; count < 6_000; count++) {
+            double[] features = random.doubles(4).toArray();
+            noise.add(new Sample(random.nextBoolean(), features));
+            signal.add(new Sample((features[0] < 0.5) ^ (features[1] < 0.5), features));
+        }
+
+        assertThat(Classifier.measurePrecision(signal).value()).isLessThan(0.6);
+        assertThat(measureModelPrecision(signal)).isGreaterThan(0.98);
+        assertThat(measureModelPrecision(noise)).isBetween(0.45, 0.55);
+    }
+
+    @Test
     void classifierFindsTheInformativeFeatureAndDoesNotLearnNoise() {
         SplittableRandom random = new SplittableRandom(1);
         List<Sample> noise = new ArrayList<>();
@@ -81,5 +106,12 @@ class AuditTest {
         assertThat(Classifier.measurePrecision(noise).value()).isBetween(0.45, 0.55);
         assertThat(Classifier.measureBalancedAccuracy(signal).value()).isBetween(0.72, 0.77);
         assertThat(Classifier.measurePrecision(signal).value()).isEqualTo(1);
+    }
+
+    private static double measureModelPrecision(List<Sample> samples) {
+        int trainingCount = samples.size() / 2;
+        return Classifier.rankSamples(samples.subList(0, trainingCount), samples.subList(trainingCount, samples.size()))
+                .getPrecision(0.5)
+                .value();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
@@ -48,6 +50,34 @@ class TunnelTest {
                     .hasSize(6)
                     .allMatch(guard -> guard.getMember().color()
                             == Networks.getStatus(reader).color());
+        }
+    }
+
+    /** Twelve random exits lack one of three colors for 1 in 43 readers. */
+    @Test
+    void readersBuildTunnelsToExitsOfAllThreeOtherColors() {
+        try (SimulatedNetwork network = Networks.startNetwork(5, NetworkProfile.REFERENCE, 100)) {
+            Map<SimulatedNode, Set<Color>> exitColorsByOwner = new HashMap<>();
+            network.setObserver((_, receiver, message) -> {
+                if (message instanceof Message.Request(var _, Query.OpenTunnel query)
+                        && query.position() == Query.TunnelPosition.EXIT) {
+                    exitColorsByOwner
+                            .computeIfAbsent(
+                                    SimulatedCryptography.revealReader(query.handshakeOffer()), _ -> new HashSet<>())
+                            .add(receiver.getMember().color());
+                }
+            });
+            for (int count = 0; count < 120; count++) {
+                SimulatedNode reader = network.addNode(Role.READER);
+                assertThat(network.runUntil(
+                                () -> exitColorsByOwner
+                                                .getOrDefault(reader, Set.of())
+                                                .size()
+                                        == 3,
+                                Duration.ofMinutes(1)))
+                        .isTrue();
+                network.runFor(Duration.ofSeconds(2));
+            }
         }
     }
 

@@ -1,0 +1,59 @@
+package org.zinder.zircon.testbed.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Padding;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+
+class DecoyTest {
+    private static final int DOWNLOAD_COUNT = 40;
+
+    @Test
+    void decoysFollowTheRealLoadAndEndAtExits() {
+        try (AuditNetwork network = new AuditNetwork(new AuditOptions(200, 100, 1, NetworkProfile.REFERENCE, 1), 48)) {
+            ChunkCounter counter = new ChunkCounter();
+            network.installInterceptors(_ -> counter);
+            network.simulator.runFor(Duration.ofMinutes(5));
+            assertThat(counter.paddingCount).isZero();
+
+            network.runTrials(DOWNLOAD_COUNT, AuditNetwork.DOCUMENT_CHUNK_COUNT, Duration.ofHours(1), () -> {
+                AuditNetwork.startDownload(network.drawNode(), network.drawKeys(AuditNetwork.DOCUMENT_CHUNK_COUNT));
+                return counter;
+            });
+
+            assertThat((double) counter.paddingCount / counter.contentCount).isBetween(0.4, 1.1);
+            assertThat(counter.routedPaddingCount).isZero();
+        }
+    }
+
+    private static final class ChunkCounter implements Interceptor {
+        int paddingCount;
+        int contentCount;
+        int routedPaddingCount;
+
+        @Override
+        public Message onSend(Link link, Message message) {
+            routedPaddingCount += Padding.KEY.equals(DownloadTrace.findRequestedKey(message)) ? 1 : 0;
+            return message;
+        }
+
+        @Override
+        public TunnelMessage onSeal(TunnelMessage message) {
+            if (message instanceof TunnelMessage.Result(var _, FetchResult.Found(Chunk chunk))) {
+                if (chunk.matchesKey(Padding.KEY)) {
+                    paddingCount++;
+                } else {
+                    contentCount++;
+                }
+            }
+            return message;
+        }
+    }
+}
