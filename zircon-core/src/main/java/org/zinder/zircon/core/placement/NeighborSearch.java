@@ -62,9 +62,6 @@ final class NeighborSearch {
     private long cursor;
     private boolean stepping;
 
-    /** Only the search of a join ignores overload. All nodes repeat theirs at once after a merge or a mass failure. */
-    private boolean hasCoveredExtent;
-
     /** What a search needs from the owner of the view. */
     interface Listener {
         NeighborView getView();
@@ -135,7 +132,8 @@ final class NeighborSearch {
             repeatAlarm.runWithin(Alarm.addJitter(REPEAT_INTERVAL, host.random()));
         } else if (responsive.isEmpty()) {
             stepAlarm.runWithin(retryBackoff.nextDelay());
-        } else if (!hasCoveredExtent || throttle.tryAcquire(OVERLOADED_STEP_DELAY, stepAlarm)) {
+        } else if (verifiedDistance < getAdvertisedDistance()
+                || throttle.tryAcquire(OVERLOADED_STEP_DELAY, stepAlarm)) {
             sendQuery(view, responsive);
         }
     }
@@ -249,7 +247,6 @@ final class NeighborSearch {
                 cursor = Math.min(end, requiredDistance);
                 if (cursor > verifiedDistance) {
                     verifiedDistance = cursor;
-                    hasCoveredExtent |= cursor >= getAdvertisedDistance();
                     linkedDistance = Math.max(linkedDistance, cursor);
                     repeatAlarm.cancel();
                     repeatAlarm.runWithin(Alarm.addJitter(FOLLOW_UP_DELAY, host.random()));
