@@ -54,3 +54,38 @@ old fall to the neighbor count is the likely cause.
   changed no count.
 - A mean gives a liar some weight. Among 30 samples, at 45 to 200 nodes, an extreme claim moved the estimate by 1% on average and
   7% at most, over 400 rings.
+
+## Long partitions
+
+The peak of 9f453a2 halved in 12 hours whatever the node saw. So 40 of 200 nodes, cut off, passed the test from hour 20, denied saved
+chunks and acknowledged inserts. The decay cannot simply go, because half of the volunteers may be offline every night.
+
+| Option | Result |
+|---|---|
+| No decay | Half of the peak fails the test, so inserts stop every night. |
+| Decay only while the test passes | A half that passes by chance lowers its peak, and then passes more often. A node that stopped by day and returns at night never passes. |
+| That, and the peak stays above a third of the maximum | The threshold is then 0.6 / 3, exactly a fifth, so a fifth that the others leave slowly passes half of the time. |
+| A half-life of 6 hours | It follows a steeper night, but also a side that shrinks to 45% in four hours. |
+| Adopt the second-highest claim of the peers | One liar is harmless, but the largest error of any two nodes spreads to all, for good. |
+| **Decay above 70% only, a floor of 5/9, and the peers' median below 70%** | Chosen. |
+
+We rejected the first five by calculation, and did not simulate them. `ExpectedSizeTest` runs the chosen rules for weeks, with noisy
+estimates, turnover and a liar. Two details came from asking what new nodes do. The maximum is advertised, or turnover would forget
+it. And the upper quartile replaces the median when it is over twice as high, or new nodes that know only the cut-off part would outvote
+the old ones.
+
+All runs have `--nodes 200`, the `reference` profile and `returning` churn on both sides. The cut-off side has a seed.
+
+| Scenario | Code | False not-found | Inserts acknowledged while cut off | Acknowledged chunks unreadable after the heal |
+|---|---|---|---|---|
+| `partition-long --duration 30h --load 2 --seed 3` | 03bcb87 | 0 | 0 of 17 | 0 of 6,268 |
+| `partition-shrinking --duration 10h --load 4 --seed 1` | 9f453a2 and this change | 0 | 0 of 16 | 0 of 1,832 |
+
+In the shrinking run, 1% of the nodes were ready while the sides were equal, so 3 of the 50 inserts on the larger side were refused.
+
+A week of `day-night`, with this change and the earlier placement and data path, refused none of 164 file and 335 chunk inserts, and at
+least 98.1% of the nodes were ready in every minute.
+Our first `day-night` scenario regained only 182 of 200 nodes by day, because sleeping nodes do not churn. It now also wakes absent ones.
+
+What remains is inherent in a test without a quorum. A side that shrinks as slowly as in a night, and keeps over a third of the nodes,
+stays authoritative. So does a ring of only new nodes whose invites state no node count.
