@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
@@ -51,6 +53,7 @@ final class ConfinedBootstrap {
     private final Alarm alarm;
     private final Backoff backoff;
     private final KnownPeers verifiedPeers = new KnownPeers();
+    private final Set<Seed> retriedSeeds = new HashSet<>(0);
     private @Nullable Seed entrySeed;
     private boolean colorPending;
     private int openSeedDialCount;
@@ -166,6 +169,10 @@ final class ConfinedBootstrap {
             dialer.dial(seed.address(), peer -> {
                 openSeedDialCount--;
                 hedge.cancel();
+                if (peer == null && colorPending && entrySeed != null && retriedSeeds.add(seed)) {
+                    // A handshake can time out on a lossy link, and the next round waits for the dials to dead seeds.
+                    candidates.addLast(seed);
+                }
                 if (peer != null) {
                     candidates.clear();
                     onSeedLinked(seed.address(), peer);
@@ -187,6 +194,7 @@ final class ConfinedBootstrap {
             entrySeed = new Seed(address, Seed.Identity.of(peer.getMember()));
             applyEntryColor();
             rememberVerified(peer.getContact());
+            failedRoundCount = 0;
         }
         holdEntryLink(peer);
     }

@@ -194,7 +194,7 @@ final class GuardSet {
 
     private boolean isUndecided(SampledGuard guard) {
         return peers.getSelf().role() != Role.READER
-                || guard.getContact().needsHolePunch()
+                || (guard.getContact().needsHolePunch() && !linked.isEmpty())
                 || scheduleIfPending(getNanosUntilLate(guard) + READER_FAILURE_SLACK_NANOS);
     }
 
@@ -272,7 +272,9 @@ final class GuardSet {
 
     /** A sampled node that has no link and a new address is drawn again, and keeps its rank. */
     private boolean isDrawable(Contact contact) {
-        return dialer.isDialable(contact)
+        // A node off the ring may be behind a NAT that defeats hole punches, so it tries another lookup first.
+        return (peers.isOnRing() || lastDrawFailed || !contact.needsHolePunch())
+                && dialer.isDialable(contact)
                 && findEntry(contact.id())
                         .map(guard -> guard.getPeer() == null
                                 && !guard.getContact().address().equals(contact.address()))
