@@ -16,7 +16,7 @@ import org.zinder.zircon.node.runtime.ZirconNode;
 /** A node that lives until the command's process exits. */
 final class EmbeddedNode {
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(45);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private EmbeddedNode() {}
 
@@ -31,7 +31,8 @@ final class EmbeddedNode {
                 : ZirconNode.start(
                         NodeConfig.createEphemeral(dataDirectory, inviteFile).withAddedSeeds(addedSeeds));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
-        waitUntilReady(node, statePath);
+        waitForFirstTunnel(node, statePath);
+
         return node.getApiEndpoint();
     }
 
@@ -48,9 +49,9 @@ final class EmbeddedNode {
         }
     }
 
-    private static void waitUntilReady(ZirconNode node, Path statePath) throws InterruptedException {
+    private static void waitForFirstTunnel(ZirconNode node, Path statePath) throws InterruptedException {
         long startNanos = System.nanoTime();
-        while (!node.getStatus().ready()) {
+        while (node.getTunnelCount() == 0) {
             if (node.getStatus().problems().stream()
                     .anyMatch(problem -> problem.code().equals("invite_revoked"))) {
                 throw new CommandException(

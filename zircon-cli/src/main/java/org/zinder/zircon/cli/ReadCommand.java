@@ -17,6 +17,7 @@ import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.runtime.LibraryPreloader;
 import org.zinder.zircon.node.transfer.TransferException;
 import picocli.CommandLine.Option;
 
@@ -51,6 +52,7 @@ abstract class ReadCommand extends TransferCommand {
             return new ZirconClient(dataDirectory.requireEndpoint());
         }
         Invite invite = Invite.read(inviteFile);
+        LibraryPreloader.waitUntilLoaded();
         if (dataDirectory.path != null && dataDirectory.findEndpoint().isPresent()) {
             // A node of another network would answer not-found.
             new DataDirectory(dataDirectory.path).checkInvite(invite);
@@ -61,6 +63,7 @@ abstract class ReadCommand extends TransferCommand {
             throw new IllegalArgumentException("--invite must be a reader invite, but " + inviteFile
                     + " is for a ring node; run 'zircon node' with it, then omit --invite here");
         }
+
         return new ZirconClient(EmbeddedNode.start(inviteFile, dataDirectory.path, addedSeeds));
     }
 

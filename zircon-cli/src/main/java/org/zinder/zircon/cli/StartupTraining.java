@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.runtime.LibraryPreloader;
 import org.zinder.zircon.node.runtime.NodeHooks;
 import org.zinder.zircon.node.runtime.NodeThreads;
 import org.zinder.zircon.node.runtime.ZirconNode;
@@ -52,6 +53,8 @@ final class StartupTraining {
 
     /** The only argument is an empty directory for temporary files. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
+        LibraryPreloader.startLoading();
+        LibraryPreloader.waitUntilLoaded();
         InetSocketAddress seed;
         try (DatagramSocket socket = new DatagramSocket(ANY_PORT)) {
             seed = new InetSocketAddress(ANY_PORT.getAddress().getHostAddress(), socket.getLocalPort());

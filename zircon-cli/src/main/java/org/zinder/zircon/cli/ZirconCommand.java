@@ -4,7 +4,9 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.zinder.zircon.node.config.SystemPaths;
+import org.zinder.zircon.node.runtime.LibraryPreloader;
 import org.zinder.zircon.node.runtime.StatusReport;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -41,6 +43,13 @@ public final class ZirconCommand {
     public static void main(String[] arguments) {
         // Otherwise picocli searches the class path for Groovy.
         System.setProperty("picocli.disable.closures", "true");
+        // Netty passes the node's key through a key store that never leaves memory, so stretching its password is
+        // useless.
+        System.setProperty("keystore.pkcs12.keyPbeIterationCount", "1");
+        if (Stream.of(arguments).anyMatch(argument -> argument.startsWith("--invite"))
+                && !arguments[0].equals("node")) {
+            LibraryPreloader.startLoading();
+        }
         System.exit(createCommandLine(arguments).execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
     }
 

@@ -124,6 +124,10 @@ public final class ProtocolNode {
         return client.getSharedSession();
     }
 
+    public int getTunnelCount() {
+        return client.getTunnelCount();
+    }
+
     public NodeStatus getStatus() {
         StorageStatus storageStatus = storage.getStatus();
         NodeStatus.Links links = new NodeStatus.Links(

@@ -84,6 +84,12 @@ final class FileStateStore implements StateStore, AutoCloseable {
         }
     }
 
+    /** Builds the serializers and deserializers, which Jackson caches. */
+    static void loadCodec() {
+        SavedState empty = new SavedState(Color.RED, null, List.of(), List.of(), SizeHistory.UNKNOWN, null);
+        var _ = JSON.treeToValue(JSON.readTree(JSON.writeValueAsString(StoredState.from(empty))), StoredState.class);
+    }
+
     static void writeState(Path file, SavedState state) throws IOException {
         PrivateFiles.replace(file, JSON.writeValueAsBytes(StoredState.from(state)));
     }

@@ -138,6 +138,11 @@ public final class ZirconNode implements AutoCloseable {
         return chunkNetwork;
     }
 
+    /** Much cheaper than {@link #getStatus}. */
+    public int getTunnelCount() {
+        return loop.callAndWait(protocol::getTunnelCount);
+    }
+
     public StatusReport getStatus() {
         return loop.callAndWait(() -> {
             TransportStatistics traffic = transport.getStatistics();

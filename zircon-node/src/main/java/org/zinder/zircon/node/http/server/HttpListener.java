@@ -6,17 +6,14 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 
@@ -34,12 +31,9 @@ public final class HttpListener implements AutoCloseable {
     private static final int MAX_BODY_PART_BYTES = 64 * 1024;
     private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(64 * 1024, 256 * 1024);
 
-    /** Shared by all nodes in the process. The threads only copy bytes, and start on first use. */
-    private static final EventLoopGroup EVENT_LOOPS =
-            new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
-
     private final Channel serverChannel;
     private final ChannelGroup connections;
+    private boolean closed;
 
     private HttpListener(Channel serverChannel, ChannelGroup connections) {
         this.serverChannel = serverChannel;
@@ -47,9 +41,10 @@ public final class HttpListener implements AutoCloseable {
     }
 
     public static HttpListener bind(InetSocketAddress address, Handler handler) throws IOException {
-        ChannelGroup connections = new DefaultChannelGroup(EVENT_LOOPS.next(), true);
+        EventLoopGroup eventLoops = SharedEventLoops.acquireGroup();
+        ChannelGroup connections = new DefaultChannelGroup(eventLoops.next(), true);
         ChannelFuture binding = new ServerBootstrap()
-                .group(EVENT_LOOPS)
+                .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
@@ -62,6 +57,7 @@ public final class HttpListener implements AutoCloseable {
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
+            SharedEventLoops.releaseGroup();
             throw binding.cause() instanceof IOException cause ? cause : new IOException(binding.cause());
         }
         return new HttpListener(binding.channel(), connections);
@@ -87,8 +83,13 @@ public final class HttpListener implements AutoCloseable {
 
     /** Releases the port and aborts the requests in progress. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
         var _ = serverChannel.close().awaitUninterruptibly();
         var _ = connections.close().awaitUninterruptibly();
+        SharedEventLoops.releaseGroup();
     }
 }
