@@ -23,17 +23,17 @@ public enum RequestKind {
     FIRST_MEGABYTE,
     /** An index block of a video, and then one megabyte. */
     SEEK,
+    /** The one document that a crowd reads. */
+    @JsonProperty("HOT_FILE")
+    HOT_DOCUMENT,
+    HOT_CHUNK,
+    HOT_ABSENT_KEY,
     @JsonProperty("INSERT")
     CHUNK_INSERT,
     @JsonProperty("PUBLISH")
     DOCUMENT_INSERT,
     /** A fetch of a chunk that was acknowledged a minute earlier. */
-    READ_BACK,
-    /** The one document that a crowd reads. */
-    @JsonProperty("HOT_FILE")
-    HOT_DOCUMENT,
-    HOT_CHUNK,
-    HOT_ABSENT_KEY;
+    READ_BACK;
 
     /** Whether each request of this kind reads stored content that no path cache holds. */
     public boolean isCold() {
