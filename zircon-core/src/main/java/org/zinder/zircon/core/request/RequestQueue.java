@@ -19,6 +19,11 @@ final class RequestQueue {
         return urgentRequests.isEmpty() && requestsByFlow.isEmpty();
     }
 
+    void clear() {
+        urgentRequests.clear();
+        requestsByFlow.clear();
+    }
+
     /** A retry goes to the front of its flow. */
     void addRequest(Request request) {
         request.queued = true;

@@ -110,6 +110,8 @@ public final class RequestScheduler {
         tables.values().forEach(table -> table.removeAbandonedAttempts(nowNanos));
         if (requests.isEmpty()) {
             downlink.reset();
+            // The callback of a cancelled request refers to its file's link and chunks (no-traces).
+            queue.clear();
         } else {
             sendRequests(nowNanos);
         }
