@@ -2,6 +2,7 @@ package org.zinder.zircon.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
@@ -83,6 +85,60 @@ class PlacementTest {
                     .isEqualTo(placement.getCandidates().contains(0) && !inRadius);
             assertThat(placement.selectRepairRecipients(holders, NodeSet.EMPTY).without(placement.getRepairSet()))
                     .isEqualTo(NodeSet.EMPTY);
+        }
+    }
+
+    /** The first of {@code nodes} with the extent that it requires. */
+    private static StorageNode limitExtent(List<StorageNode> nodes) {
+        StorageNode self = nodes.getFirst();
+        List<StorageNode> sameColorNodes = nodes.stream()
+                .skip(1)
+                .filter(node -> node.color() == self.color())
+                .toList();
+        long radius = self.range().radius();
+        Extent extent =
+                new ExtentRule(self.location(), sameColorNodes, LIMITS, nodes.size()).getRequiredExtent(radius, 0);
+        return createNode(self.location(), self.color().getIndex(), new StorageRange(extent, radius, true));
+    }
+
+    /** The nodes whose extents overlap that of {@code self}, in clockwise order from it. */
+    private static List<StorageNode> listVisibleNodes(StorageNode self, List<StorageNode> nodes) {
+        return nodes.stream()
+                .filter(node -> node.arc().overlaps(self.arc()))
+                .sorted(Comparator.comparing(node -> node.location() - self.location(), Long::compareUnsigned))
+                .toList();
+    }
+
+    @Property(tries = 60, seed = "1")
+    void nodesAgreeOnTheReplicaSetWithoutGlobalKnowledge(
+            @ForAll long seed, @ForAll @IntRange(min = 16, max = 120) int nodeCount) {
+        RandomGenerator random = new SplittableRandom(seed);
+        StorageRange narrowed =
+                new StorageRange(Extent.WHOLE_RING, random.nextLong(Long.MAX_VALUE / nodeCount * 8), true);
+        List<StorageNode> initialNodes = IntStream.range(0, nodeCount)
+                .mapToObj(index -> createNode(random.nextLong(), index, index == 0 ? narrowed : UNLIMITED))
+                .toList();
+        List<StorageNode> nodes = initialNodes.stream()
+                .map(node -> limitExtent(listVisibleNodes(node, initialNodes)))
+                .toList();
+        List<List<StorageNode>> views =
+                nodes.stream().map(node -> listVisibleNodes(node, nodes)).toList();
+
+        for (long location : random.longs(50).toArray()) {
+            int[] countsByColor = new int[Color.COUNT];
+            List<StorageNode> expected = nodes.stream()
+                    .filter(node -> Locations.getDistance(node.location(), location)
+                            <= node.range().radius())
+                    .sorted(Comparator.comparingLong(node -> Locations.getDistance(node.location(), location)))
+                    .filter(node -> countsByColor[node.color().getIndex()]++ < LIMITS.getQuota())
+                    .toList();
+
+            assertThat(views.stream()
+                            .filter(view -> new Placement(view, location, LIMITS)
+                                    .getRepairSet()
+                                    .contains(0))
+                            .map(List::getFirst))
+                    .containsExactlyInAnyOrderElementsOf(expected);
         }
     }
 

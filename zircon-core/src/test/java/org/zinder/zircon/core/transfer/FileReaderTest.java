@@ -16,6 +16,7 @@ import org.zinder.zircon.core.file.EncodedFile;
 import org.zinder.zircon.core.file.FileDecoder;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeyPath;
 import org.zinder.zircon.core.model.KeySlot;
 
@@ -114,6 +115,56 @@ class FileReaderTest {
             assertThat(session.fetches).hasSameSizeAs(DOCUMENT.chunks());
         }
         assertThat(consumeRange(videoSession, VIDEO, paused.getFirst(), 0)).isNull();
+    }
+
+    /** The document has 40 parity chunks, and chunks 254 and 255 are the mirrors of its root. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # first failed chunk, absent chunks, timed-out chunks, failure
+            0,   40, 0,
+            0,   20, 20,
+            0,   41, 0,  STRIPE_NOT_FOUND
+            0,   40, 1,  RETRY_LATER
+            0,   0,  41, RETRY_LATER
+            254, 1,  0,
+            254, 2,  0,  ROOT_NOT_FOUND
+            254, 1,  1,  RETRY_LATER
+            """)
+    void onlyAbsentChunksCountTowardNotFound(
+            int firstIndex, int absentCount, int timeoutCount, ReadFailure.Unavailable expectedFailure) {
+        ManualSession session = new ManualSession(DOCUMENT.chunks());
+        listKeys(DOCUMENT, firstIndex, absentCount).forEach(session.chunks::remove);
+        session.timedOutKeys.addAll(listKeys(DOCUMENT, firstIndex + absentCount, timeoutCount));
+
+        assertThat(readRange(session, DOCUMENT, 0, 214)).isEqualTo(expectedFailure);
+    }
+
+    @Test
+    void completeStripeCancelsItsStalledRequests() {
+        ManualSession session = new ManualSession(DOCUMENT.chunks());
+        session.stalledKeys.addAll(listKeys(DOCUMENT, 0, 40));
+
+        assertThat(readRange(session, DOCUMENT, 0, 214)).isNull();
+        assertThat(session.fetches).isEmpty();
+    }
+
+    @Test
+    void longRangeRequestsOnlyItsFirstMegabyteUntilAChunkArrives() {
+        ManualSession session = new ManualSession(VIDEO.chunks());
+        session.stalledKeys.addAll(listKeys(VIDEO, 0, 900));
+        openRange(session, VIDEO, 0, 2000);
+        session.answerFetches();
+        assertThat(session.fetches).hasSize(32);
+
+        session.stalledKeys.remove(VIDEO.chunks().getFirst().getKey());
+        session.answerFetches();
+        assertThat(session.fetches).hasSize(768 - 1);
+    }
+
+    private static List<ChunkKey> listKeys(EncodedFile file, int firstIndex, int count) {
+        return file.chunks().subList(firstIndex, firstIndex + count).stream()
+                .map(Chunk::getKey)
+                .toList();
     }
 
     private RangeReader openRange(ManualSession session, EncodedFile file, long fromIndex, long toIndex) {

@@ -2,9 +2,11 @@ package org.zinder.zircon.core.transfer;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
@@ -23,22 +25,29 @@ final class ManualSession implements ChunkSession {
     final List<Fetch> fetches = new ArrayList<>();
     final List<Consumer<InsertResult>> inserts = new ArrayList<>();
 
+    /** The keys whose fetches end with retry-later. */
+    final Set<ChunkKey> timedOutKeys = new HashSet<>();
+
+    /** The keys whose fetches stay open. */
+    final Set<ChunkKey> stalledKeys = new HashSet<>();
+
     record Fetch(PendingKey key, Consumer<FetchResult> callback) {}
 
     ManualSession(List<Chunk> storedChunks) {
         storedChunks.forEach(chunk -> chunks.put(chunk.getKey(), chunk));
     }
 
-    /** Answers fetches in order until none has a known key. */
+    /** Answers fetches in order until none has a known key that is not stalled. */
     void answerFetches() {
         while (fetches.stream()
-                        .filter(fetch -> fetch.key.findKey() != null)
+                        .filter(fetch -> fetch.key.findKey() instanceof ChunkKey key && !stalledKeys.contains(key))
                         .findFirst()
                         .orElse(null)
                 instanceof Fetch fetch) {
             fetches.remove(fetch);
             Chunk chunk = chunks.get(fetch.key.findKey());
-            fetch.callback.accept(chunk == null ? FetchResult.NOT_FOUND : new FetchResult.Found(chunk));
+            FetchResult result = chunk == null ? FetchResult.NOT_FOUND : new FetchResult.Found(chunk);
+            fetch.callback.accept(timedOutKeys.contains(fetch.key.findKey()) ? FetchResult.RETRY_LATER : result);
         }
     }
 

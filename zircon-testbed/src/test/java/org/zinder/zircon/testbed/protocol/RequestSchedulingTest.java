@@ -23,8 +23,10 @@ import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 
 class RequestSchedulingTest {
     private final SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24);
-    private final List<ChunkKey> savedKeys = Networks.saveChunks(network, network.getNodes().getFirst(), 3);
-    private final ChunkSession session = network.getNodes().getLast().getProtocolNode().openSession();
+    private final List<ChunkKey> savedKeys =
+            Networks.saveChunks(network, network.getNodes().getFirst(), 3);
+    private final ChunkSession session =
+            network.getNodes().getLast().getProtocolNode().openSession();
 
     @AfterEach
     void closeNetwork() {
@@ -37,7 +39,8 @@ class RequestSchedulingTest {
         ChunkKey expectedKey = savedKeys.getLast();
         ChunkKey absentKey = SimulatedChunk.createRandom(network.getRandom()).getKey();
         for (ChunkKey wrongKey : List.of(savedKeys.get(1), absentKey)) {
-            PendingKey key = new PendingKey(List.of(KeyPath.of(savedKeys.getFirst()).append(new KeySlot(0, wrongKey))));
+            PendingKey key =
+                    new PendingKey(List.of(KeyPath.of(savedKeys.getFirst()).append(new KeySlot(0, wrongKey))));
             List<FetchResult> results = new ArrayList<>();
             session.fetch(key, new RequestGroup(key, 0), results::add);
             network.runFor(Duration.ofSeconds(5));
