@@ -137,7 +137,7 @@ public final class Repair {
         boolean hadBacklog = puller.getBacklogCount() > 0;
         puller.setPlan(plan, scheduler.getLatestLossNanos());
         scheduler.onFinished(reconciliation.isComplete(), hadBacklog);
-        range.adjustRadius();
+        range.onReconciled(plan.getDemand());
         handoff.onReconciled();
         scrubber.onReconciled();
         scheduler.startIfDue();

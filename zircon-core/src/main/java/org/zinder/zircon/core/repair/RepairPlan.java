@@ -20,7 +20,8 @@ final class RepairPlan {
     private final NodeSet excludedNodes;
     private final ListedKeys listedKeys;
     private final PriorityQueue<PullTask> tasks = new PriorityQueue<>(1, PullTask.PRIORITY_ORDER.reversed());
-    private long omittedTaskCount;
+    private final PullDemand demand = new PullDemand();
+private long omittedTaskCount;
 
     /** Keys are added clockwise from {@code origin}. {@code excludedNodes} are not expected to pull anything. */
     RepairPlan(NeighborView view, long origin, RepairPolicy policy, NodeSet excludedNodes) {
@@ -31,19 +32,23 @@ final class RepairPlan {
     }
 
     /** Every node applies the same rule to the same holders, so no message is needed to select who pulls. */
-    void addMissingKey(ChunkKey key, NodeSet holders, boolean provenSaved) {
+    void addMissingKey(ChunkKey key, NodeSet holders, boolean provenSaved, long costBytes) {
         long location = key.getLocation();
         listedKeys.addKey(key, holders, provenSaved);
         Placement placement = view.getPlacement(location);
         NodeSet recipients = lazy ? placement.selectRepairRecipients(holders, excludedNodes) : placement.getRepairSet();
-        if (recipients.contains(NeighborView.SELF_INDEX)) {
+        long distance = Locations.getDistance(view.getSelf().getLocation(), location);
+boolean selected = recipients.contains(NeighborView.SELF_INDEX);
+if (selected || (distance > view.getOwnRange().pullRadius() && placement.isPreferredRecipient(NeighborView.SELF_INDEX, holders, excludedNodes))) {
+demand.addCopy(distance, costBytes);
+}
+if (selected) {
             tasks.add(new PullTask(
                     key,
                     holders,
                     provenSaved,
                     placement.getPullPriority(NeighborView.SELF_INDEX, holders, recipients),
-                    holders.size() <= view.getReplicaCount() / 3,
-                    Locations.getDistance(view.getSelf().getLocation(), location)));
+                    holders.size() <= view.getReplicaCount() / 3, distance));
             if (tasks.size() > MAX_TASK_COUNT) {
                 tasks.remove();
                 omittedTaskCount++;
@@ -55,7 +60,11 @@ final class RepairPlan {
         return view;
     }
 
-    ListedKeys getListedKeys() {
+    PullDemand getDemand() {
+return demand;
+}
+
+ListedKeys getListedKeys() {
         return listedKeys;
     }
 

@@ -34,6 +34,7 @@ final class ModelDisk {
     private int fallbackCount;
     private long radius = StorageRange.UNLIMITED_RADIUS;
     private long storedRadius;
+private Extent latestExtent = Extent.NONE;
 
     /** {@code keyLocations} are those of all samples, in ascending order. */
     ModelDisk(SimulatedNode node, long[] keyLocations, long keyCostBytes) {
@@ -48,8 +49,9 @@ final class ModelDisk {
         return StorageNode.of(node.getMember(), new StorageRange(extent, radius, hasCapacity()));
     }
 
-    Extent getExtent(ExtentRule rule) {
-        return rule.getRequiredExtent(radius, storedRadius);
+    Extent updateExtent(ExtentRule rule) {
+latestExtent = rule.getRequiredExtent(radius, storedRadius, latestExtent);
+return latestExtent;
     }
 
     boolean hasKey(int key) {
