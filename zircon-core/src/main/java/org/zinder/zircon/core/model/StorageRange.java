@@ -7,9 +7,8 @@ package org.zinder.zircon.core.model;
  * @param extent where the node is in the neighborhood of keys. Nodes whose extents overlap are linked.
  * @param radius the distance up to which the node stores the keys in its extent
  * @param hasCapacity whether the node has the space to pull a copy now
- * @param pullRadius the distance beyond which the node has too many copies to pull, so that other nodes are preferred
  */
-public record StorageRange(Extent extent, long radius, boolean hasCapacity, long pullRadius) {
+public record StorageRange(Extent extent, long radius, boolean hasCapacity) {
     /** The radius of a node that is not full. */
     public static final long UNLIMITED_RADIUS = Long.MAX_VALUE;
 
@@ -18,12 +17,7 @@ public record StorageRange(Extent extent, long radius, boolean hasCapacity, long
 
     private static final int FALLBACK_RADIUS_FACTOR = 4;
 
-    /** The range of a node without a backlog. */
-public StorageRange(Extent extent, long radius, boolean hasCapacity) {
-this(extent, radius, hasCapacity, UNLIMITED_RADIUS);
-}
-
-/** The distance up to which a node with {@code radius} stores keys that its color would otherwise lack. */
+    /** The distance up to which a node with {@code radius} stores keys that its color would otherwise lack. */
     public static long getFallbackRadius(long radius) {
         return radius > UNLIMITED_RADIUS / FALLBACK_RADIUS_FACTOR ? UNLIMITED_RADIUS : FALLBACK_RADIUS_FACTOR * radius;
     }

@@ -47,9 +47,10 @@ public final class ExtentRule {
      * The locations at which a node with {@code radius} may coordinate, may be a candidate, or has copies that others may
      * still have to pull. Those copies lie within {@code storedRadius}.
      */
-    public Extent getRequiredExtent(long radius, long storedRadius, Extent current) {
+    public Extent getRequiredExtent(long radius, long storedRadius) {
         return new Extent(
-                        counterclockwise.getStorageDistance(radius, storedRadius, current.counterclockwise()), clockwise.getStorageDistance(radius, storedRadius, current.clockwise()))
+                        counterclockwise.getStorageDistance(radius, storedRadius),
+                        clockwise.getStorageDistance(radius, storedRadius))
                 .union(getRankExtent(COORDINATOR_RANK));
     }
 
@@ -75,7 +76,7 @@ public final class ExtentRule {
             this.nodes = nodes;
         }
 
-        long getStorageDistance(long radius, long storedRadius, long currentDistance) {
+        long getStorageDistance(long radius, long storedRadius) {
             long maxDistance = getGapDistance(MAX_EXTENT_GAPS, networkSize);
             long fallbackDistance = Math.min(StorageRange.getFallbackRadius(radius), maxDistance);
             long distance = Math.max(
@@ -83,11 +84,11 @@ public final class ExtentRule {
                             ? radius
                             : fallbackDistance,
                     Math.min(storedRadius, getGapDistance(MAX_STORED_EXTENT_GAPS, networkSize)));
-            // Among full nodes, one unlimited node more than the quota suffices, which saves links.
-            // The extent shrinks only behind a whole neighborhood of them, since the copies beyond it must be pulled again.
-Predicate<StorageNode> isUnlimited = node -> node.range().isUnlimited();
-long candidateDistance = Math.max(findMidpoint(limits.getNeighborhoodSize(), _ -> true),
-Math.clamp(currentDistance, findMidpoint(limits.getCountedMaximum(), isUnlimited), findMidpoint(limits.getNeighborhoodSize(), isUnlimited)));
+            // Among full nodes, one unlimited node more than the quota suffices, which saves a third of the links.
+            long candidateDistance = Math.max(
+                    findMidpoint(limits.getNeighborhoodSize(), _ -> true),
+                    findMidpoint(
+                            limits.getCountedMaximum(), node -> node.range().isUnlimited()));
             return Math.min(distance, candidateDistance);
         }
 

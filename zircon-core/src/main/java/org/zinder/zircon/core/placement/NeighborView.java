@@ -124,7 +124,7 @@ public final class NeighborView {
         return extent.toArc(self.getLocation());
     }
 
-    /** The locations whose replica set contains this node, and any others at which repair may select it. */
+    /** The locations whose replica set contains this node, or whose repair set does while it has capacity. */
     public ArcSet getReplicaArcs() {
         if (replicaArcs == null) {
             replicaArcs = PlacementSweep.findReplicaArcs(nodes, limits);

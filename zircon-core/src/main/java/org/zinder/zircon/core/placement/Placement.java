@@ -77,7 +77,7 @@ public final class Placement {
         return selectNodes(NodeSet.EMPTY, _ -> true, limits.getQuota(), limits.getNeighborhoodSize());
     }
 
-    /** The replica set among the candidates with capacity. Repair selects others only while these have backlogs. */
+    /** The replica set among the candidates with capacity. Repair selects no other node. */
     public NodeSet getRepairSet() {
         return selectNodes(NodeSet.EMPTY, this::hasCapacity, limits.getQuota(), limits.getNeighborhoodSize());
     }
@@ -92,13 +92,12 @@ public final class Placement {
 
     /** The nodes that must pull a copy. A surplus in other colors may substitute for one copy of each color. */
     public NodeSet selectRepairRecipients(NodeSet holders, NodeSet excluded) {
-return selectPullers(holders, excluded, index -> nodes.get(index).canPullSoon(location));
-}
-
-/** Whether the node of {@code index} would have to pull a copy if its pull radius were unlimited. */
-public boolean isPreferredRecipient(int index, NodeSet holders, NodeSet excluded) {
-return selectPullers(holders, excluded, other -> other == index || nodes.get(other).canPullSoon(location)).contains(index);
-}
+        return selectNodes(
+                holders,
+                index -> hasCapacity(index) && !excluded.contains(index),
+                limits.getMinimum(),
+                limits.getNeighborhoodSize());
+    }
 
     /** Whether the node of {@code index} may delete its copy if the other nodes among {@code holders} keep theirs. */
     public boolean isRedundant(int index, NodeSet holders) {
@@ -158,15 +157,8 @@ return selectPullers(holders, excluded, other -> other == index || nodes.get(oth
         return order;
     }
 
-    /** A key that no node can pull soon joins the backlog of the closest ones with capacity. */
-private NodeSet selectPullers(NodeSet holders, NodeSet excluded, IntPredicate canPullSoon) {
-IntPredicate isAvailable = index -> hasCapacity(index) && !excluded.contains(index);
-NodeSet preferred = selectNodes(holders, isAvailable.and(canPullSoon), limits.getMinimum(), limits.getCountedMaximum());
-return preferred.with(selectNodes(holders.with(preferred), isAvailable, limits.getMinimum(), limits.getNeighborhoodSize()));
-}
-
-/**
- * Raises each color to {@code minColorCount} copies. While there are fewer than k, it then raises the colors evenly, up
+    /**
+     * Raises each color to {@code minColorCount} copies. While there are fewer than k, it then raises the colors evenly, up
      * to {@code maxColorCount}. Only copies on candidates count.
      */
     private NodeSet selectNodes(NodeSet holders, IntPredicate isAvailable, int minColorCount, int maxColorCount) {

@@ -44,7 +44,7 @@ final class PlacementSweep {
         this.ownColorCounts = countsByColor[self.color().getIndex()];
     }
 
-    /** The locations at which repair may select the first of {@code nodes}, if it has capacity and no backlog. */
+    /** The locations whose repair set contains the first of {@code nodes}, or would if that node had capacity. */
     static ArcSet findReplicaArcs(List<StorageNode> nodes, ColorLimits limits) {
         PlacementSweep sweep = new PlacementSweep(nodes, limits);
         return sweep.findArcs(sweep::isInRepairSet);
@@ -82,7 +82,7 @@ final class PlacementSweep {
         StorageNode node = nodes.get(index);
         addBreakpoint(node.arc().start(), index);
         addBreakpoint(node.arc().getEnd() + 1, index);
-        for (long radius : new long[] {node.range().pullRadius(), 
+        for (long radius : new long[] {
             node.range().radius(), StorageRange.getFallbackRadius(node.range().radius())
         }) {
             addBreakpointInExtent(node.location() - radius, index);
@@ -107,7 +107,7 @@ final class PlacementSweep {
 
     private void updateState(int index, long location) {
         StorageNode node = nodes.get(index);
-        boolean available = index == 0 || node.canPullSoon(location);
+        boolean available = index == 0 || node.range().hasCapacity();
         boolean closer = available
                 && Locations.getDistance(node.location(), location) < Locations.getDistance(self.location(), location);
         int stateBits = switch (node.getCoverage(location)) {

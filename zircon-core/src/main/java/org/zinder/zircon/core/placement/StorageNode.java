@@ -24,12 +24,7 @@ public record StorageNode(long location, Color color, StorageRange range, Arc ar
         RADIUS
     }
 
-    /** Whether the node would pull a copy of the key without a long wait. */
-boolean canPullSoon(long keyLocation) {
-return range.hasCapacity() && Locations.getDistance(location, keyLocation) <= range.pullRadius();
-}
-
-Coverage getCoverage(long keyLocation) {
+    Coverage getCoverage(long keyLocation) {
         if (!arc.contains(keyLocation)) {
             return Coverage.NONE;
         }

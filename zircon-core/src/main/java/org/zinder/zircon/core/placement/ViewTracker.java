@@ -55,7 +55,7 @@ public final class ViewTracker {
     private List<Peer> ringNeighbors = List.of();
     private List<Peer> searchedRingNeighbors = List.of();
     private Extent requiredExtent = Extent.NONE;
-    private StoreState storeState = new StoreState(StorageRange.UNLIMITED_RADIUS, 0, true, StorageRange.UNLIMITED_RADIUS);
+    private StoreState storeState = new StoreState(StorageRange.UNLIMITED_RADIUS, 0, true);
     private int networkSize = 1;
     private long nextUpdateNanos;
 
@@ -64,7 +64,7 @@ public final class ViewTracker {
      *
      * @param storedRadius the distance up to which the node may still have copies outside {@code radius}
      */
-    public record StoreState(long radius, long storedRadius, boolean hasCapacity, long pullRadius) {}
+    public record StoreState(long radius, long storedRadius, boolean hasCapacity) {}
 
     /** {@code changeListener} runs after a possible change of anything that this class reports. */
     public ViewTracker(
@@ -196,7 +196,7 @@ public final class ViewTracker {
         ExtentRule rule = new ExtentRule(self.getLocation(), sameColorNodes, limits, getNetworkSize());
         requiredExtent = ringNeighbors.isEmpty()
                 ? Extent.NONE
-                : rule.getRequiredExtent(storeState.radius, storeState.storedRadius, view.getOwnRange().extent());
+                : rule.getRequiredExtent(storeState.radius, storeState.storedRadius);
         counterclockwiseSearch.setRequiredDistance(requiredExtent.counterclockwise());
         clockwiseSearch.setRequiredDistance(requiredExtent.clockwise());
         view = createView(entries, rule);
@@ -227,7 +227,7 @@ public final class ViewTracker {
                 .intersect(requiredExtent);
         List<Neighbor> neighbors = new ArrayList<>(entries.size());
         List<StorageNode> nodes = new ArrayList<>(entries.size() + 1);
-        nodes.add(StorageNode.of(self, new StorageRange(extent, storeState.radius, storeState.hasCapacity, storeState.pullRadius)));
+        nodes.add(StorageNode.of(self, new StorageRange(extent, storeState.radius, storeState.hasCapacity)));
         Arc requiredArc = requiredExtent.toArc(self.getLocation());
         long maxExtent = ExtentRule.getGapDistance(MAX_PLAUSIBLE_EXTENT_GAPS, getNetworkSize());
         for (RangeTable.Entry entry : entries) {

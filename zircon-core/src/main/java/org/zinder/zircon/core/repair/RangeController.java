@@ -21,10 +21,7 @@ final class RangeController {
     /** The time that the node gets to pull the keys of one step. */
     private static final Duration WIDENING_INTERVAL = Duration.ofMinutes(5);
 
-    /** The node leaves copies that it cannot download in this time to others. */
-private static final Duration MAX_BACKLOG_DURATION = Duration.ofMinutes(12);
-
-private static final int MAX_CONSECUTIVE_WRITE_FAILURES = 8;
+    private static final int MAX_CONSECUTIVE_WRITE_FAILURES = 8;
     private static final Duration ADJUST_DELAY = Duration.ofSeconds(1);
 
     private final RepairContext context;
@@ -33,8 +30,7 @@ private static final int MAX_CONSECUTIVE_WRITE_FAILURES = 8;
     private final Alarm adjustAlarm;
     private final Backoff suspensionBackoff;
     private long radius = StorageRange.UNLIMITED_RADIUS;
-    private long pullRadius = StorageRange.UNLIMITED_RADIUS;
-private long storedRadius;
+    private long storedRadius;
     private long nextWideningNanos;
     private long pullCostBytes = Chunk.SIZE_BYTES;
     private int writeFailureCount;
@@ -94,17 +90,7 @@ private long storedRadius;
         }
     }
 
-    /** A node that is not full yet also limits its backlog to its free space. A full one makes space by narrowing. */
-void onReconciled(PullDemand demand) {
-long budgetBytes = MAX_BACKLOG_DURATION.toSeconds() * context.host().transport().getUplinkBytesPerSecond();
-if (radius == StorageRange.UNLIMITED_RADIUS) {
-budgetBytes = Math.clamp(context.getStore().getCapacityBytes() - context.getStore().getUsedBytes(), 0, budgetBytes);
-}
-pullRadius = demand.selectPullRadius(pullRadius, budgetBytes);
-adjustRadius();
-}
-
-private void adjustRadius() {
+    void adjustRadius() {
         // A store of few chunks may have no capacity below the usual limit.
         adjustRadius(checkCapacity() ? FillLevels.NARROWING : FillLevels.NARROWED);
     }
@@ -207,8 +193,8 @@ private void adjustRadius() {
         context.views()
                 .setStoreState(
                         suspended
-                                ? new ViewTracker.StoreState(0, Math.max(radius, storedRadius), false, 0)
-                                : new ViewTracker.StoreState(radius, storedRadius, hasCapacity, pullRadius));
+                                ? new ViewTracker.StoreState(0, Math.max(radius, storedRadius), false)
+                                : new ViewTracker.StoreState(radius, storedRadius, hasCapacity));
         adjustListener.run();
     }
 }

@@ -170,7 +170,7 @@ final class Reconciliation {
         if (holders.size() == 1 && ++soleKeyCounts[holders.getFirst()] > MAX_SOLE_KEY_COUNT) {
             exhaustedNodes = exhaustedNodes.with(holders);
         } else {
-            plan.addMissingKey(key, holders, holders.size() > 1 || previousKeys.isProvenSaved(key), context.getStore().getCostBytes(key));
+            plan.addMissingKey(key, holders, holders.size() > 1 || previousKeys.isProvenSaved(key));
         }
     }
 

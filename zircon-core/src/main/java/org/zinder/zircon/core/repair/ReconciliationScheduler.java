@@ -106,10 +106,7 @@ final class ReconciliationScheduler {
         if (!departed.isEmpty()) {
             scheduleWithin(OTHER_COLOR_DELAY);
         }
-        if (view.getOwnRange().pullRadius() != previous.getOwnRange().pullRadius()) {
-scheduleWithin(SYNC_DELAY);
-}
-previous.getOtherNodes().forEach(index -> {
+        previous.getOtherNodes().forEach(index -> {
             int currentIndex = view.findIndex(previous.getNeighbor(index));
             if (currentIndex >= 0) {
                 observeRange(previous.getNode(index), view.getNode(currentIndex));
@@ -144,10 +141,7 @@ previous.getOtherNodes().forEach(index -> {
         if (authoritative && !sync.isFullySynced()) {
             scheduleWithin(sync.isSynced() ? SYNC_DELAY.plus(rangeDelay) : MAX_UNSYNCED_DELAY);
         }
-        if (context.getView().getOwnRange().pullRadius() != StorageRange.UNLIMITED_RADIUS) {
-scheduleWithin(MAX_RANGE_DELAY);
-}
-if (!complete || (authoritative && !sync.isSynced())) {
+        if (!complete || (authoritative && !sync.isSynced())) {
             alarm.runWithin(retryBackoff.nextDelay());
         } else if (puller.getBacklogCount() == 0 || hadBacklog) {
             retryBackoff.reset();
@@ -186,8 +180,7 @@ if (!complete || (authoritative && !sync.isSynced())) {
         StorageRange range = current.range();
 
         boolean lostCapacity = previous.range().hasCapacity() && !range.hasCapacity();
-        boolean movedBacklog = range.pullRadius() < previous.range().pullRadius() || (range.pullRadius() > previous.range().pullRadius() && puller.getBacklogCount() > 0);
-if ((lostCapacity || movedBacklog || range.radius() < previous.range().radius()) && reconciledArcs.overlaps(previous.arc())) {
+        if ((lostCapacity || range.radius() < previous.range().radius()) && reconciledArcs.overlaps(previous.arc())) {
             scheduleWithin(CHANGE_DELAY.plus(rangeDelay));
         }
     }

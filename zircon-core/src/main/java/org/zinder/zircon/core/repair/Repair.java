@@ -137,7 +137,7 @@ public final class Repair {
         boolean hadBacklog = puller.getBacklogCount() > 0;
         puller.setPlan(plan, scheduler.getLatestLossNanos());
         scheduler.onFinished(reconciliation.isComplete(), hadBacklog);
-        range.onReconciled(plan.getDemand());
+        range.adjustRadius();
         handoff.onReconciled();
         scrubber.onReconciled();
         scheduler.startIfDue();

@@ -20,8 +20,7 @@ final class RepairPlan {
     private final NodeSet excludedNodes;
     private final ListedKeys listedKeys;
     private final PriorityQueue<PullTask> tasks = new PriorityQueue<>(1, PullTask.PRIORITY_ORDER.reversed());
-    private final PullDemand demand = new PullDemand();
-private long omittedTaskCount;
+    private long omittedTaskCount;
 
     /** Keys are added clockwise from {@code origin}. {@code excludedNodes} are not expected to pull anything. */
     RepairPlan(NeighborView view, long origin, RepairPolicy policy, NodeSet excludedNodes) {
@@ -32,23 +31,19 @@ private long omittedTaskCount;
     }
 
     /** Every node applies the same rule to the same holders, so no message is needed to select who pulls. */
-    void addMissingKey(ChunkKey key, NodeSet holders, boolean provenSaved, long costBytes) {
+    void addMissingKey(ChunkKey key, NodeSet holders, boolean provenSaved) {
         long location = key.getLocation();
         listedKeys.addKey(key, holders, provenSaved);
         Placement placement = view.getPlacement(location);
         NodeSet recipients = lazy ? placement.selectRepairRecipients(holders, excludedNodes) : placement.getRepairSet();
-        long distance = Locations.getDistance(view.getSelf().getLocation(), location);
-boolean selected = recipients.contains(NeighborView.SELF_INDEX);
-if (selected || (distance > view.getOwnRange().pullRadius() && placement.isPreferredRecipient(NeighborView.SELF_INDEX, holders, excludedNodes))) {
-demand.addCopy(distance, costBytes);
-}
-if (selected) {
+        if (recipients.contains(NeighborView.SELF_INDEX)) {
             tasks.add(new PullTask(
                     key,
                     holders,
                     provenSaved,
                     placement.getPullPriority(NeighborView.SELF_INDEX, holders, recipients),
-                    holders.size() <= view.getReplicaCount() / 3, distance));
+                    holders.size() <= view.getReplicaCount() / 3,
+                    Locations.getDistance(view.getSelf().getLocation(), location)));
             if (tasks.size() > MAX_TASK_COUNT) {
                 tasks.remove();
                 omittedTaskCount++;
@@ -60,11 +55,7 @@ if (selected) {
         return view;
     }
 
-    PullDemand getDemand() {
-return demand;
-}
-
-ListedKeys getListedKeys() {
+    ListedKeys getListedKeys() {
         return listedKeys;
     }
 

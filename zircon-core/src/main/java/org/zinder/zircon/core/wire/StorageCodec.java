@@ -118,7 +118,7 @@ final class StorageCodec {
                         .writeLong(range.extent().counterclockwise())
                         .writeLong(range.extent().clockwise())
                         .writeLong(range.radius())
-                        .writeBoolean(range.hasCapacity()).writeLong(range.pullRadius());
+                        .writeBoolean(range.hasCapacity());
         };
     }
 
@@ -128,7 +128,7 @@ final class StorageCodec {
             throw WireReader.createTagError("storage notice", tag);
         }
         Extent extent = new Extent(readNonNegativeLong(reader), readNonNegativeLong(reader));
-        return new StorageNotice.Range(new StorageRange(extent, readNonNegativeLong(reader), reader.readBoolean(), readNonNegativeLong(reader)));
+        return new StorageNotice.Range(new StorageRange(extent, readNonNegativeLong(reader), reader.readBoolean()));
     }
 
     private static WireWriter writeArc(WireWriter writer, Arc arc) {

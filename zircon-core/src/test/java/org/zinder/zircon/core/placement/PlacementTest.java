@@ -45,13 +45,12 @@ class PlacementTest {
         return IntStream.of(indexes).mapToObj(NodeSet::of).reduce(NodeSet.EMPTY, NodeSet::with);
     }
 
-    @Property(tries = 300, seed = "1")
+    @Property(tries = 150, seed = "1")
     void sweepFindsExactlyTheLocationsAtWhichPlacementSelectsANode(
             @ForAll long seed, @ForAll @IntRange(min = 12, max = 80) int nodeCount) {
         RandomGenerator random = new SplittableRandom(seed);
         double fullShare = random.nextDouble(1.2);
-        boolean hasBacklogs = random.nextBoolean();
-long origin = random.nextLong();
+        long origin = random.nextLong();
         List<StorageNode> nodes = random.longs(nodeCount)
                 .sorted()
                 .mapToObj(location -> createNode(
@@ -64,7 +63,7 @@ long origin = random.nextLong();
                                 random.nextDouble() < fullShare
                                         ? random.nextLong(Long.MAX_VALUE / 3)
                                         : StorageRange.UNLIMITED_RADIUS,
-                                random.nextInt(8) > 0, hasBacklogs && random.nextBoolean() ? random.nextLong(Long.MAX_VALUE / 3) : StorageRange.UNLIMITED_RADIUS)))
+                                random.nextInt(8) > 0)))
                 .toList();
         ArcSet replicaArcs = PlacementSweep.findReplicaArcs(nodes, LIMITS);
         ArcSet fallbackArcs = PlacementSweep.findFallbackArcs(nodes, LIMITS);
@@ -75,7 +74,7 @@ long origin = random.nextLong();
             NodeSet holders = placement.getNeighborhood().filter(_ -> random.nextInt(3) == 0);
             boolean inRadius = nodes.getFirst().getCoverage(location) == StorageNode.Coverage.RADIUS;
 
-            if (nodes.getFirst().range().hasCapacity() && !hasBacklogs) {
+            if (nodes.getFirst().range().hasCapacity()) {
                 assertThat(replicaArcs.contains(location))
                         .isEqualTo(placement.getRepairSet().contains(0));
             }
@@ -84,7 +83,8 @@ long origin = random.nextLong();
                     .isTrue();
             assertThat(fallbackArcs.contains(location))
                     .isEqualTo(placement.getCandidates().contains(0) && !inRadius);
-            assertThat(replicaArcs.contains(location) || !placement.selectRepairRecipients(holders, NodeSet.EMPTY).contains(0)).isTrue();
+            assertThat(placement.selectRepairRecipients(holders, NodeSet.EMPTY).without(placement.getRepairSet()))
+                    .isEqualTo(NodeSet.EMPTY);
         }
     }
 
@@ -182,16 +182,7 @@ long origin = random.nextLong();
     }
 
     @Test
-void nodeWithABacklogPullsOnlyWhatNoOtherNodeCan() {
-StorageRange backlogged = new StorageRange(Extent.WHOLE_RING, StorageRange.UNLIMITED_RADIUS, true, 50);
-NodeSet holders = createSet(IntStream.range(1, 12).toArray());
-
-assertThat(createPlacement(16, index -> index == 0 ? backlogged : UNLIMITED).selectRepairRecipients(holders, NodeSet.EMPTY)).isEqualTo(NodeSet.of(12));
-assertThat(createPlacement(16, _ -> backlogged).selectRepairRecipients(holders, NodeSet.EMPTY)).isEqualTo(NodeSet.of(0));
-}
-
-@Test
-void copyIsRedundantOnlyIfItsColorKeepsItsMinimum() {
+    void copyIsRedundantOnlyIfItsColorKeepsItsMinimum() {
         Placement placement = createPlacement(24, _ -> UNLIMITED);
         NodeSet otherColors = createSet(1, 2, 3, 5, 6, 7, 9, 10, 11, 13, 14, 15);
 

@@ -76,7 +76,7 @@ final class InstantRepair {
                     if (nodes[indexes[rank]].range().isUnlimited() == unlimited) {
                         ExtentRule rule = new ExtentRule(
                                 disk.location, listSurroundingNodes(nodes, indexes, rank), limits, nodes.length);
-                        nodes[indexes[rank]] = disk.toStorageNode(disk.updateExtent(rule));
+                        nodes[indexes[rank]] = disk.toStorageNode(disk.getExtent(rule));
                     }
                 }
             }

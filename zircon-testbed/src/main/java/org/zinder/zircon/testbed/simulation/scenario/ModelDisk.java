@@ -34,7 +34,6 @@ final class ModelDisk {
     private int fallbackCount;
     private long radius = StorageRange.UNLIMITED_RADIUS;
     private long storedRadius;
-private Extent latestExtent = Extent.NONE;
 
     /** {@code keyLocations} are those of all samples, in ascending order. */
     ModelDisk(SimulatedNode node, long[] keyLocations, long keyCostBytes) {
@@ -49,9 +48,8 @@ private Extent latestExtent = Extent.NONE;
         return StorageNode.of(node.getMember(), new StorageRange(extent, radius, hasCapacity()));
     }
 
-    Extent updateExtent(ExtentRule rule) {
-latestExtent = rule.getRequiredExtent(radius, storedRadius, latestExtent);
-return latestExtent;
+    Extent getExtent(ExtentRule rule) {
+        return rule.getRequiredExtent(radius, storedRadius);
     }
 
     boolean hasKey(int key) {
