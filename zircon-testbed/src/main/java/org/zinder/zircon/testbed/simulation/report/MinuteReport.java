@@ -20,6 +20,8 @@ public record MinuteReport(
      * @param overloadedShare the nodes whose event loop lags
      * @param underReplicatedKeyCount the keys with fewer than k copies in their true neighborhood
      * @param longestRepairMinutes the longest time for which one of those has not had k copies at any census
+     * @param longestShortageMinutes the same if copies outside the neighborhood count too
+     * @param overdueKeyCount the keys whose shortage has lasted over two hours
      * @param usedSpaceShare k times the archive, over the quotas of the ring nodes
      * @param holderReadsPerSecond the chunks of a crowd that disks served
      * @param maxHolderReadsPerSecond the same for the busiest disk
@@ -39,7 +41,7 @@ public record MinuteReport(
             int lowestReadableReplicaCount,
             double meanReplicaCount,
             int underReplicatedKeyCount,
-            int longestRepairMinutes,
+            int longestRepairMinutes, int longestShortageMinutes, int overdueKeyCount,
             double usedSpaceShare,
             double fullNodeShare,
             int maxLinkCount,

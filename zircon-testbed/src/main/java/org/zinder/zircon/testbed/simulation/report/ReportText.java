@@ -36,7 +36,7 @@ public final class ReportText {
                         + formatShare(network.overloadedShare());
         return String.format(
                 Locale.ROOT,
-                "minute %d: %d nodes (%.1f%% ready, %.0f links), p99 chunk %s document %s, %.2f hops, repair %.0f kB/s, lowest replica count %d, %d keys below k for up to %d min%s",
+                "minute %d: %d nodes (%.1f%% ready, %.0f links), p99 chunk %s document %s, %.2f hops, repair %.0f kB/s, lowest replica count %d, longest shortage %d min, %d keys overdue%s",
                 minute.minute(),
                 network.onlineNodeCount(),
                 100 * network.readyShare(),
@@ -46,8 +46,7 @@ public final class ReportText {
                 network.meanHopCount(),
                 network.repairBytesPerNodeSecond() / 1000,
                 network.lowestReplicaCount(),
-                network.underReplicatedKeyCount(),
-                network.longestRepairMinutes(),
+                network.longestShortageMinutes(), network.overdueKeyCount(),
                 cpu);
     }
 

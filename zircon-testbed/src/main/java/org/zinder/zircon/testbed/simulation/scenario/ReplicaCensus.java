@@ -17,12 +17,17 @@ import org.zinder.zircon.testbed.simulation.TrueNeighborhoods;
 
 /** Counts the copies of every saved key on the disks of online nodes. It reads the disks and sends no message. */
 final class ReplicaCensus {
-    private final SimulatedNetwork network;
+    private static final int OVERDUE_MINUTES = 120;
+
+private final SimulatedNetwork network;
     private final Archive archive;
     private final BitSet lostIndices = new BitSet();
 
     /** By key index, the number of consecutive counts that found too few copies in the true neighborhood. */
     private int[] shortCounts = new int[0];
+
+/** The same for the copies on all nodes of the main side. */
+private int[] shortageCounts = new int[0];
 
     ReplicaCensus(SimulatedNetwork network, Archive archive) {
         this.network = network;
@@ -53,6 +58,7 @@ final class ReplicaCensus {
         int lowestCount = Integer.MAX_VALUE;
         int lowestReadableCount = Integer.MAX_VALUE;
         long totalCount = 0;
+shortageCounts = Arrays.copyOf(shortageCounts, archive.getKeyCount());
         for (int index : savedIndices) {
             int liveCount = 0;
             int largestColorCount = 0;
@@ -66,6 +72,7 @@ final class ReplicaCensus {
             lowestCount = Math.min(lowestCount, liveCount);
             lowestReadableCount = Math.min(lowestReadableCount, liveCount - largestColorCount);
             totalCount += liveCount;
+shortageCounts[index] = liveCount < network.getReplicaCount() ? shortageCounts[index] + 1 : 0;
         }
         updateShortCounts(mainSide, savedIndices);
         long quotaBytes = mainSide.stream()
@@ -77,7 +84,7 @@ final class ReplicaCensus {
                 lowestReadableCount,
                 (double) totalCount / savedIndices.length,
                 (int) Arrays.stream(shortCounts).filter(count -> count > 0).count(),
-                Arrays.stream(shortCounts).max().orElseThrow(),
+                Arrays.stream(shortCounts).max().orElseThrow(), Arrays.stream(shortageCounts).max().orElseThrow(), (int) Arrays.stream(shortageCounts).filter(count -> count > OVERDUE_MINUTES).count(),
                 (double) network.getReplicaCount() * getArchiveBytes() / quotaBytes);
     }
 
@@ -112,6 +119,6 @@ final class ReplicaCensus {
             int lowestReadableCount,
             double meanCount,
             int underReplicatedKeyCount,
-            int longestRepairMinutes,
+            int longestRepairMinutes, int longestShortageMinutes, int overdueKeyCount,
             double usedSpaceShare) {}
 }
