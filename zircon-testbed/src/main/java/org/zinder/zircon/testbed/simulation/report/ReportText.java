@@ -46,7 +46,8 @@ public final class ReportText {
                 network.meanHopCount(),
                 network.repairBytesPerNodeSecond() / 1000,
                 network.lowestReplicaCount(),
-                network.longestShortageMinutes(), network.overdueKeyCount(),
+                network.longestShortageMinutes(),
+                network.overdueKeyCount(),
                 cpu);
     }
 

@@ -104,7 +104,9 @@ final class Recorder {
                 replicas.lowestReadableCount(),
                 replicas.meanCount(),
                 replicas.underReplicatedKeyCount(),
-                replicas.longestRepairMinutes(), replicas.longestShortageMinutes(), replicas.overdueKeyCount(),
+                replicas.longestRepairMinutes(),
+                replicas.longestShortageMinutes(),
+                replicas.overdueKeyCount(),
                 replicas.usedSpaceShare(),
                 (double) statuses.stream()
                                 .filter(status -> status.storage().full())

@@ -19,15 +19,15 @@ import org.zinder.zircon.testbed.simulation.TrueNeighborhoods;
 final class ReplicaCensus {
     private static final int OVERDUE_MINUTES = 120;
 
-private final SimulatedNetwork network;
+    private final SimulatedNetwork network;
     private final Archive archive;
     private final BitSet lostIndices = new BitSet();
 
     /** By key index, the number of consecutive counts that found too few copies in the true neighborhood. */
     private int[] shortCounts = new int[0];
 
-/** The same for the copies on all nodes of the main side. */
-private int[] shortageCounts = new int[0];
+    /** The same for the copies on all nodes of the main side. */
+    private int[] shortageCounts = new int[0];
 
     ReplicaCensus(SimulatedNetwork network, Archive archive) {
         this.network = network;
@@ -58,7 +58,7 @@ private int[] shortageCounts = new int[0];
         int lowestCount = Integer.MAX_VALUE;
         int lowestReadableCount = Integer.MAX_VALUE;
         long totalCount = 0;
-shortageCounts = Arrays.copyOf(shortageCounts, archive.getKeyCount());
+        shortageCounts = Arrays.copyOf(shortageCounts, archive.getKeyCount());
         for (int index : savedIndices) {
             int liveCount = 0;
             int largestColorCount = 0;
@@ -72,7 +72,7 @@ shortageCounts = Arrays.copyOf(shortageCounts, archive.getKeyCount());
             lowestCount = Math.min(lowestCount, liveCount);
             lowestReadableCount = Math.min(lowestReadableCount, liveCount - largestColorCount);
             totalCount += liveCount;
-shortageCounts[index] = liveCount < network.getReplicaCount() ? shortageCounts[index] + 1 : 0;
+            shortageCounts[index] = liveCount < network.getReplicaCount() ? shortageCounts[index] + 1 : 0;
         }
         updateShortCounts(mainSide, savedIndices);
         long quotaBytes = mainSide.stream()
@@ -84,7 +84,11 @@ shortageCounts[index] = liveCount < network.getReplicaCount() ? shortageCounts[i
                 lowestReadableCount,
                 (double) totalCount / savedIndices.length,
                 (int) Arrays.stream(shortCounts).filter(count -> count > 0).count(),
-                Arrays.stream(shortCounts).max().orElseThrow(), Arrays.stream(shortageCounts).max().orElseThrow(), (int) Arrays.stream(shortageCounts).filter(count -> count > OVERDUE_MINUTES).count(),
+                Arrays.stream(shortCounts).max().orElseThrow(),
+                Arrays.stream(shortageCounts).max().orElseThrow(),
+                (int) Arrays.stream(shortageCounts)
+                        .filter(count -> count > OVERDUE_MINUTES)
+                        .count(),
                 (double) network.getReplicaCount() * getArchiveBytes() / quotaBytes);
     }
 
@@ -119,6 +123,8 @@ shortageCounts[index] = liveCount < network.getReplicaCount() ? shortageCounts[i
             int lowestReadableCount,
             double meanCount,
             int underReplicatedKeyCount,
-            int longestRepairMinutes, int longestShortageMinutes, int overdueKeyCount,
+            int longestRepairMinutes,
+            int longestShortageMinutes,
+            int overdueKeyCount,
             double usedSpaceShare) {}
 }
