@@ -31,8 +31,9 @@ engine and file format 1. One run each, of 10,700 chunks and 380 documents.
 | **Four for the first four chunks after a pause** | 1.06 / 1.88 / 2.65 | 5.59 / 9.36 / 10.2 |
 | The same, and then none to a slow peer | 1.05 / 1.83 / 2.53 | 5.62 / 8.72 / 10.0 |
 
-We first chose the last row. With the second engine, a slow reader then asked again for 38 of 228 chunks, which
-`SlowDownlinkTest` limits to a tenth. So her documents keep their parity, and only her videos lose it.
+We first chose the last row, and gave it up when a slow reader asked again for 38 of 228 chunks in `SlowDownlinkTest`.
+That diagnosis was wrong: over 12 seeds both policies gave the same counts, from 0 to 38. Her documents still keep their
+parity, since the last row's gain is within the noise of one run, and only her videos lose it.
 
 Parity follows the data, so four rows cost a lone chunk no time. We did not adapt the rows to a link's loss: most links
 carry too few chunks to learn from, and the sender never sees a loss that parity repaired. Under a backlog the old policy
