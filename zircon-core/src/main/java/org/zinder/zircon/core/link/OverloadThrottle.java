@@ -23,6 +23,7 @@ public final class OverloadThrottle {
     private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(2);
 
     private final Host host;
+    private final double lagWeight;
     private double delayFactor;
     private long updatedAtNanos;
     private boolean waiting;
@@ -30,14 +31,24 @@ public final class OverloadThrottle {
     private double jitter;
 
     public OverloadThrottle(Host host) {
+        this(host, 1);
+    }
+
+    private OverloadThrottle(Host host, double lagWeight) {
         this.host = host;
+        this.lagWeight = lagWeight;
+    }
+
+    /** For dials that many nodes need at once, as after a merge. They yield at the same lag as inbound handshakes. */
+    public static OverloadThrottle createForNeighborDials(Host host) {
+        return new OverloadThrottle(
+                host, (double) Transport.OVERLOAD_LAG.toNanos() / HandshakeLimiter.MIN_LAG.toNanos());
     }
 
     /** Returns false, and sets {@code retryAlarm}, until the step has waited for its scaled {@code nominalDelay}. */
     public boolean tryAcquire(Duration nominalDelay, Alarm retryAlarm) {
         long nowNanos = host.scheduler().getNanoTime();
-        updateDelayFactor(nowNanos);
-        if (delayFactor < MIN_DELAY_FACTOR) {
+        if (!isDelaying()) {
             waiting = false;
             return true;
         }
@@ -54,8 +65,13 @@ public final class OverloadThrottle {
         return !waiting;
     }
 
+    public boolean isDelaying() {
+        updateDelayFactor(host.scheduler().getNanoTime());
+        return delayFactor >= MIN_DELAY_FACTOR;
+    }
+
     private void updateDelayFactor(long nowNanos) {
-        double excessLagNanos = host.transport().getLagNanos() - Transport.OVERLOAD_LAG.toNanos();
+        double excessLagNanos = lagWeight * host.transport().getLagNanos() - Transport.OVERLOAD_LAG.toNanos();
         double halfLifeCount = (double) (nowNanos - updatedAtNanos) / RECOVERY_HALF_LIFE.toNanos();
         delayFactor = Math.max(
                 excessLagNanos / NOMINAL_LAG.minus(Transport.OVERLOAD_LAG).toNanos(),

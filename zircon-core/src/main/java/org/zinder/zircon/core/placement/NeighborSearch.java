@@ -41,6 +41,8 @@ final class NeighborSearch {
     /** Limits the dials that one answer can cause. A step with more unknown nodes is repeated. */
     private static final int MAX_DIALS_PER_ANSWER = 12;
 
+    private static final int MAX_OVERLOADED_DIALS_PER_ANSWER = 3;
+
     /** The part of the dial budget that is left to ring links, tunnels and reachability tests. */
     private static final int RESERVED_DIALS = 52;
 
@@ -61,6 +63,9 @@ final class NeighborSearch {
     private long verifiedDistance;
     private long cursor;
     private boolean stepping;
+
+    /** Only the search of a join ignores overload. All nodes repeat theirs at once after a merge or a mass failure. */
+    private boolean hasCoveredExtent;
 
     /** What a search needs from the owner of the view. */
     interface Listener {
@@ -84,7 +89,7 @@ final class NeighborSearch {
         this.stepAlarm = new Alarm(host.scheduler(), this::startStep);
         this.repeatAlarm = new Alarm(host.scheduler(), this::restart);
         this.retryBackoff = new Backoff(START_DELAY, FOLLOW_UP_DELAY, host.random());
-        this.throttle = new OverloadThrottle(host);
+        this.throttle = OverloadThrottle.createForNeighborDials(host);
     }
 
     /** The distance up to which a search has linked this node to all others. */
@@ -132,8 +137,7 @@ final class NeighborSearch {
             repeatAlarm.runWithin(Alarm.addJitter(REPEAT_INTERVAL, host.random()));
         } else if (responsive.isEmpty()) {
             stepAlarm.runWithin(retryBackoff.nextDelay());
-        } else if (verifiedDistance < getAdvertisedDistance()
-                || throttle.tryAcquire(OVERLOADED_STEP_DELAY, stepAlarm)) {
+        } else if (!hasCoveredExtent || throttle.tryAcquire(OVERLOADED_STEP_DELAY, stepAlarm)) {
             sendQuery(view, responsive);
         }
     }
@@ -190,6 +194,8 @@ final class NeighborSearch {
     private final class Step {
         private final long start;
         private final long end;
+        private final int maxDialCount =
+                hasCoveredExtent && throttle.isDelaying() ? MAX_OVERLOADED_DIALS_PER_ANSWER : MAX_DIALS_PER_ANSWER;
         private int openCount = 1;
         private int dialCount;
         private boolean complete = true;
@@ -216,7 +222,7 @@ final class NeighborSearch {
             if (dialer.getAvailableDials() <= RESERVED_DIALS) {
                 complete = false;
                 delayNanos = DIAL_BUDGET_DELAY.toNanos();
-            } else if (++dialCount > MAX_DIALS_PER_ANSWER) {
+            } else if (++dialCount > maxDialCount) {
                 complete = false;
             } else {
                 openCount++;
@@ -247,6 +253,7 @@ final class NeighborSearch {
                 cursor = Math.min(end, requiredDistance);
                 if (cursor > verifiedDistance) {
                     verifiedDistance = cursor;
+                    hasCoveredExtent |= cursor >= getAdvertisedDistance();
                     linkedDistance = Math.max(linkedDistance, cursor);
                     repeatAlarm.cancel();
                     repeatAlarm.runWithin(Alarm.addJitter(FOLLOW_UP_DELAY, host.random()));

@@ -92,7 +92,7 @@ final class RingLinks {
         this.changeListener = changeListener;
         this.lossListener = lossListener;
         this.location = peers.getSelf().getLocation();
-        this.throttle = new OverloadThrottle(host);
+        this.throttle = OverloadThrottle.createForNeighborDials(host);
         this.dialAlarm = new Alarm(host.scheduler(), this::startQueuedDials);
         this.stabilizeAlarm = new Alarm(host.scheduler(), this::stabilize);
         this.stabilizeBackoff = new Backoff(MIN_STABILIZE_INTERVAL, MAX_STABILIZE_INTERVAL, host.random());

@@ -21,8 +21,8 @@ final class Dial extends Event {
     /** Key exchange, signatures and the serialization of the certificates, at both ends together. */
     private static final long PROCESSING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** A dial costs each end as much as 50 packets, half in each of its two steps. */
-    private static final int CPU_PACKETS_PER_STEP = 25;
+    /** A dial costs each end as much as 80 packets, half in each of its two steps. */
+    private static final int CPU_PACKETS_PER_STEP = 40;
 
     private final NodeProcess dialer;
     private final SimulatedNode target;

@@ -11,6 +11,9 @@ final class LinkSweep {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final double LAG_DECAY_PER_SWEEP = 0.8;
 
+    /** A real message waits in the kernel and again in the event loop. A timer shows only the second wait. */
+    private static final int QUEUES_PER_MESSAGE = 2;
+
     /** The cost of an idle link end in each keepalive interval, in packets. */
     private static final double PACKETS_PER_KEEPALIVE = 5.5;
 
@@ -39,7 +42,7 @@ final class LinkSweep {
     }
 
     private void sweep() {
-        long latenessNanos = Math.min(process.getNanoTime() - dueNanos, INTERVAL_NANOS);
+        long latenessNanos = Math.min((process.getNanoTime() - dueNanos) / QUEUES_PER_MESSAGE, INTERVAL_NANOS);
         lagNanos = Math.max(latenessNanos, (long) (lagNanos * LAG_DECAY_PER_SWEEP));
         core.addKeepalives(PACKETS_PER_LINK * process.transport.getOpenLinks().size());
         scheduleSweep(INTERVAL_NANOS);
