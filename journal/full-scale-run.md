@@ -1,7 +1,7 @@
 # Running 40,000 real nodes
 
-The question was whether the simulator's predictions hold on real sockets. [The results](../docs/full-scale.md) are in
-the manual; this is what broke. Every figure is from one run on AMD EPYC virtual machines, whose traffic passes through
+The question was whether the simulator's predictions hold on real sockets. [The latest results](../docs/full-scale.md) are
+in the manual; this is what broke. Every figure is from one run on AMD EPYC virtual machines, whose traffic passes through
 tunnels on their own cores, with the `reference` profile. About 530 core-hours went into the runs up to 40,000
 nodes, and 160 into [the fix for their collapse](overload.md) and the runs that followed it.
 
@@ -50,6 +50,9 @@ Minutes count from the first node's start.
 
 The first collapse used the time that was planned for a partition, so none was run, and the load lasted 4.5 minutes and
 not 12.
+
+Before the loss, 99.94% of 539,463 fetches took under 5 s. Cold chunks had a p50 of 0.72 s and a p99 of 1.21 s, and 453
+documents 2.6 and 3.4 s. The median host used 35% of its CPU when idle, 53% at peak load and 94 to 98% after the loss.
 
 ### Rerouted lookups multiply
 
@@ -126,3 +129,58 @@ volunteer's computer, and the hop count needs a run whose links have settled. [I
 
 Forty processes on four machines took 20 inserts a second, and after 70 s all lost power with inserts in flight. They
 were ready 35 s after the restart, and all 1,420 acknowledged chunks were read back. Nothing broke.
+
+## One script, and two rehearsals of the new data path
+
+The large run had lost its partition phase to decisions made while 1,000 cores waited. `bin/full-scale` now derives every step
+from one start time. Two things had been copied between hosts by hand. The crowd's link now travels as an edition of a name.
+A host that has lost power reads back its own histories through eight new, empty nodes.
+
+| | 6,400 nodes, before | 3,210 nodes, `141379d` | 6,000 nodes |
+|---|---|---|---|
+| Nodes a core; path cache | 40; 1 MiB | 27; 8 MiB | 25; 8 MiB |
+| Cold document, p50; slowest | 2.2; 2.8 s | 1.55; 2.08 s | 1.46; 1.71 s |
+| Crowd: within 5 s; CPU | 76%; 96% | 100%; 58% | 100%; 52% |
+| Crowd: the hot document, p99 | refused | 2.11 s | 2.08 s |
+| The healed fifth, within 5 s | 90% of 120 s | 88.9% of 80 s | 98.2% of 80 s |
+| The minute after the loss: within 5 s; p99 | 99.85%; 3.0 s | 99.95%; 2.5 s | 99.87%; 2.6 s |
+| Its slowest document | 7.5 s | 5.1 s | 3.4 s |
+
+The crowd passes, but the data path, the density and the cache changed together, so I cannot say which did most. The merge has
+[its own account](overload.md#the-merge-after-a-partition). The two rehearsals took about 120 core-hours.
+
+What broke in the first rehearsal was mostly the testbed:
+
+- **Video uploads took 220 to 289 s**, and I had allowed 210. Their three hosts missed the start, so that run had 80% of the
+  peak load. Videos are now a second preload that nothing waits for. With larger insert windows they took 165 to 181 s.
+- **The quotas were equal.** I had asked for 5 to 50 GB, but a node counts no more than the disk's free space, which was 7 GB.
+  The script now asks for a tenth.
+- **Collections paused all nodes of a host** for up to 143 ms, four times in 30 s, which each node reads as overload. The
+  script gives the collector all cores and promotes early. I did not measure the pauses again.
+
+The second rehearsal first failed to start, on a JVM option that no test had used. Start a local cluster from the frozen build
+before any machine is paid for.
+
+### Where the CPU goes
+
+`perf` sampled one machine of the first rehearsal, in percent of its 8 cores:
+
+| | Idle | Crowd |
+|---|---|---|
+| Kernel, and the machine's network tunnel | 20 | 25 |
+| Compiled Java | 11 | 18 |
+| QUIC library | 4 | 8 |
+| JVM, libc and others | 4 | 6 |
+| All | 39 | 57 |
+
+No Java method had over 4.5% of the flight recorder's samples. Two thirds of the crowd's cost is there without a request: 177
+links a node, each with a keepalive every 10 s, or about 0.8 ms for each end and interval. That sample still included two video
+uploads, but a peak load without them used 35%. The simulator gives 190 links at 6,000 nodes and 213 at 40,000, where the
+old build had 179. That fifth more, since storage neighborhoods grew, costs about 7% of a machine with 200 nodes. A longer
+keepalive interval would save most, and was rejected because it delays the detection of a crash.
+
+### The density
+
+At 25 nodes a core the crowd takes 52%. Scaling the idle 32% by the links (213 over 190) and the rest by the links of a path
+(about 6 over 5.4) gives 58% at 40,000 nodes. So 29 nodes a core would just stay under the limit of 70%. But faults already
+take 88% at 25, and the preload 75%, so the density stays: 200 machines, at 27 core-hours a minute.

@@ -92,6 +92,53 @@ latency of the overload, as they must to hide a hit. Such entries now expire aft
 | Two attempts instead of four for a chunk under overload | 1.5% against 1.3%. |
 | Waiting longer for a spare, and dialing it sooner | 1.9% against 1.3%. |
 
+## The merge after a partition
+
+When a cut-off fifth rejoined, it refused most fetches for 10 to 20 s, on 6,400 real nodes and again on 3,210. Each of its
+nodes has to replace four fifths of its ring and storage neighbors, and all learn of them within seconds. Ring dials yielded
+only after a loss. Half of the handshakes are inbound, from a majority that is idle enough to see no reason to wait. All
+tunnels of that side run through its own saturated machines.
+
+The simulator reproduces it with 405 nodes on 15 cores at 130 µs a packet, 3 cores cut off for 70 s. The figures are the
+failed fetches of that side in the 80 s after healing, out of 660 to 1,340, in single runs.
+
+| Change | Failed |
+|---|---|
+| None | 15.7% |
+| Ring dials and the search for storage neighbors yield, except in a join | 9.0% |
+| One inbound handshake a second at a lag of 100 ms | 3.5% |
+| Both | 0.15% |
+| Both, without the search | 0% |
+
+Two more seeds at 160 µs agreed: 26 and 29% without a change, at most 0.5% with both. So I took the search out again.
+
+**On 6,000 real nodes, both changes left 1.8%.** The machines stayed 94% busy for 40 s, with a p50 of 1.5 to 2.3 s where the
+simulator had 0.75 s. A throttle that starts at 50 ms of lag settles above that. My explanation is that a real message waits
+longer than the timer that measures the lag: in the kernel, in the machine's tunnel, and in more than one turn of the event
+loop. I did not measure those waits. A model with dearer dials and keepalives, whose timer shows a third of the wait, gave 3.0%,
+and reversed the result for the search:
+
+| Search yields | Inbound: 3 times the interval | Inbound: from 20 ms | Neighbor dials: from 25 ms | 3 dials a search step | 4 open ring dials | Failed |
+|---|---|---|---|---|---|---|
+| | | | | | | 6.7% |
+| x | | | | | | 3.0% |
+| x | x | x | | | | 1.6% |
+| x | x | x | | x | | 1.6% |
+| x | | | x | x | x | 1.5% |
+| x | x | | | x | x | 0.67% |
+| x | x | x | | x | x | 0.30% |
+| **x** | **x** | **x** | **x** | **x** | | **0.30%** |
+| x | x | x | x | | x | 0.22% |
+| x | x | x | x | x | x | 0.07% |
+
+The code has the bold row, with 20 ms for both thresholds. None of it acts on a host that keeps up. The limit on open ring dials
+would: after a crash, four dials to dead nodes would block the others for 5 s. Halving the threshold of all throttles gave
+0.15%, and a p99 of 2.4 s instead of 3.5 s ten seconds after a crash. I left that, because every long collection pause would
+then delay tunnels; it is the next thing to try on real nodes.
+
+The price is a slower merge on saturated hosts. In the real run a sampled host had most nodes synced after 70 s instead of 20,
+and inserts took up to 14 s meanwhile. A seed that lags also admits fewer joiners, which I did not measure.
+
 ## Limits
 
 - Nothing refuses fetches when they alone exceed the CPU. With 86 to 91% busy before the fault, about 10% failed after it.

@@ -63,3 +63,15 @@ started. The machine's range was not read, and the collision was not reproduced.
 
 The allocator now reads the range and uses it last. In a network namespace with the range 16384 to 60999, a cluster of 20
 nodes got the ports 12161 to 12180. A bind failure now says whether the port is in that range.
+
+## One load for `bench` and `simulate`
+
+Each had its own request kinds, churn models and percentile code, and the mix of the many-host runs existed once as constants
+in the simulator and once as four rates in the manual. They had drifted: a document counted as 229 fetches in one and 214 in
+the other, so the simulated cluster read 7% fewer. `testbed.load` now holds these once, and `bench --load` uses its mix.
+
+The arrival processes stay apart. `bench` must know the number of cold reads before its preload, so it draws a fixed count of
+uniform times. The simulator changes rates during a run and draws exponential gaps. Both are Poisson, in three lines each.
+
+The merge broke stored histories for a quarter of an hour. Jackson writes an enum's `toString`, which the simulator's enum
+overrode, and the fixtures held only the one kind that had an explicit name. A test now reads all nine.
