@@ -66,7 +66,7 @@ final class Recorder {
             cutOffRequests.addRequest(request);
         } else {
             requestsByMinute
-                    .get((int) TimeUnit.NANOSECONDS.toMinutes(request.startNanos - startNanos))
+                    .get((int) TimeUnit.NANOSECONDS.toMinutes(request.scheduledNanos - startNanos))
                     .addRequest(request);
         }
     }

@@ -14,7 +14,9 @@ final class UserRequest {
     final RequestKind kind;
     final SimulatedNode reader;
 
-    /** The scheduled start, from which the latency runs. */
+    final long scheduledNanos;
+
+    /** The time from which the latency runs: the scheduled start, unless the request first has to prepare. */
     long startNanos;
 
     final FetchCounts counts = new FetchCounts();
@@ -30,6 +32,7 @@ final class UserRequest {
     UserRequest(RequestKind kind, SimulatedNode reader, long startNanos) {
         this.kind = kind;
         this.reader = reader;
+        this.scheduledNanos = startNanos;
         this.startNanos = startNanos;
         this.scheduler = reader.getScheduler();
         this.readerStartNanos = reader.getStartNanos();
