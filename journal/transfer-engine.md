@@ -92,6 +92,9 @@ which is 71% of its uplink as payload. On `mixed` a document takes 11 to 19 s fr
 - **A slow downlink looks like slow tunnels.** Tunnels that happen to drain first seem idle, and took 41 duplicates of 228.
   The reader cannot know her downlink, but she knows the highest rate that she has seen. While chunks arrive at over half of
   it, a request that Little's law explains is not repeated. Without the first condition, one slow guard was never relieved.
+- **One late tunnel is usually one lost packet.** It made a slow reader repeat 37 of 228 requests in 2 of 12 seeds. A large
+  share now waits a second round trip unless another tunnel is late too. On 600 `mixed` nodes, duplicates fell from 4.2 to
+  3.3% and the median from 3.55 to 3.46 s. The minute after a crash did not change beyond noise (p95 2.51 and 2.42 s).
 - **Answers are not in order.** The forecast put the oldest request first, and so never repeated the last chunks of a slow
   guard, which were behind 20 that nobody needed any more. It now assumes that needed chunks come last.
 - **A retry must avoid the guard, not only the tunnel.** With two or three tunnels through a guard that dropped inserts,

@@ -34,6 +34,9 @@ final class Forecast {
     /** The start of a video has fewer chunks. Its duplicates are worth a short delay of a longer transfer. */
     private static final int MAX_SHORT_FLOW_COUNT = 40;
 
+    /** With more open fetches than this, a tunnel's requests are too costly to repeat for one lost packet. */
+    private static final int MAX_CHEAP_FETCH_COUNT = 8;
+
     final long nowNanos;
 
     private final Map<RequestTable, Queue> tunnelQueues = new HashMap<>();
@@ -44,6 +47,7 @@ final class Forecast {
     private final long downlinkIntervalNanos;
     private final boolean downlinkBusy;
     private final long routingNanos;
+    private final long unresponsiveTunnelCount;
     private final Map<Object, Integer> inFlightCountByFlow = new HashMap<>();
     private int inFlightCount;
 
@@ -76,21 +80,24 @@ final class Forecast {
                 .average()
                 .orElse(0);
         this.routingNanos = Math.max(MIN_ROUTING_NANOS, (long) (ROUTING_PER_ROUND_TRIP * meanRoundTripNanos));
+        this.unresponsiveTunnelCount = tables.stream()
+                .filter(table -> table.tunnel.getHealth() != Tunnel.Health.RESPONSIVE)
+                .count();
         List<Attempt> inFlight = new ArrayList<>();
         for (RequestTable table : tables) {
             long siblingCount = tables.stream()
                     .filter(other -> other.tunnel.getGuard() == table.tunnel.getGuard())
                     .count();
             guardShareQueues.put(table, new Queue(siblingCount * getGuardQueue(table).intervalNanos, nowNanos));
-            boolean responsive = table.tunnel.getHealth() == Tunnel.Health.RESPONSIVE;
             // A batch is answered in any order, so a chunk that is needed may follow all that are not.
             List<Attempt> fetches = new ArrayList<>(table.getFetches());
             fetches.sort(Comparator.comparing(attempt -> !attempt.request.isFinished()));
             for (Attempt attempt : fetches) {
+                boolean live = isLive(attempt);
                 attempt.expectedAtNanos = getTunnelQueue(table).addChunk(attempt.readyAtNanos)
                         + OVERDUE_FACTOR * table.estimator.getOverdueNanos(attempt, nowNanos)
-                        + (responsive ? 0 : SILENT_TUNNEL_NANOS);
-                if (responsive) {
+                        + (live ? 0 : SILENT_TUNNEL_NANOS);
+                if (live) {
                     inFlight.add(attempt);
                 }
             }
@@ -100,6 +107,18 @@ final class Forecast {
         for (Attempt attempt : inFlight) {
             attempt.concurrentCount = Math.max(attempt.concurrentCount, countCompetingFetches(attempt.request));
         }
+    }
+
+    /** Whether the tunnel of {@code attempt} is presumed to work. Several late tunnels suggest a mass failure. */
+    boolean isLive(Attempt attempt) {
+        return switch (attempt.table.tunnel.getHealth()) {
+            case RESPONSIVE -> true;
+            case LATE ->
+                unresponsiveTunnelCount == 1
+                        && !attempt.request.isUrgent()
+                        && attempt.table.getFetches().size() > MAX_CHEAP_FETCH_COUNT;
+            case STALLED, CLOSED -> false;
+        };
     }
 
     /** When a request that is sent now would be answered if nothing queued. */

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.support.TokenBucket;
-import org.zinder.zircon.core.tunnel.Tunnel;
 
 /** Decides which open requests are sent again. */
 final class HedgePolicy {
@@ -94,9 +93,7 @@ final class HedgePolicy {
     }
 
     private boolean tryDuplicate(Request request, long maxDurationNanos, Forecast forecast, Sender sender) {
-        long liveCount = request.openAttempts.stream()
-                .filter(attempt -> attempt.table.tunnel.getHealth() == Tunnel.Health.RESPONSIVE)
-                .count();
+        long liveCount = request.openAttempts.stream().filter(forecast::isLive).count();
         // Several slow attempts suggest congestion, which one more would add to.
         long latestNanos = forecast.nowNanos + maxDurationNanos / Math.max(1, liveCount);
         if (request.isUrgent()) {
