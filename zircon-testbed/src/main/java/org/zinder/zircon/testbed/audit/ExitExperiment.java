@@ -21,7 +21,11 @@ import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.KeyPath;
+import org.zinder.zircon.core.model.KeySlot;
 import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.request.PendingKey;
+import org.zinder.zircon.core.request.RequestGroup;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 import org.zinder.zircon.testbed.simulation.scenario.SimulationOptions;
@@ -38,6 +42,7 @@ final class ExitExperiment {
     private static final Duration OBSERVATION_TIME = Duration.ofMinutes(6);
 
     private static final Duration FETCH_TIME = Duration.ofSeconds(5);
+    private static final Duration ROOT_FETCH_TIME = Duration.ofMillis(500);
 
     private final AuditNetwork network;
     private final Map<Color, List<SimulatedNode>> nodesByColor;
@@ -83,9 +88,7 @@ final class ExitExperiment {
         network.simulator.runFor(OBSERVATION_TIME);
         List<Arrival> arrivals = experiment.runFetches(
                 options.trialCount() * TRIAL_FACTOR,
-                (reader, keys) -> reader.getProtocolNode()
-                        .getSharedSession()
-                        .fetch(keys.getFirst(), ChunkSession.Urgency.INTERACTIVE, _ -> {}));
+                experiment::startTunnelFetch);
         List<Arrival> control = experiment.runFetches(options.trialCount(), network::startPlainDownload);
         // A blind guess within the color succeeds in 4/n of the trials, so the limit scales in the same way.
         double limit = MAX_SUCCESS_AT_TARGET_SIZE
@@ -96,6 +99,20 @@ final class ExitExperiment {
                 experiment.measureBestStrategy(arrivals),
                 limit,
                 experiment.measureBestStrategy(control)));
+    }
+
+    /** Half of the fetches are single requests, and half are key paths in a batch, as those of a file are. */
+    private void startTunnelFetch(SimulatedNode reader, List<ChunkKey> keys) {
+        ChunkSession session = reader.getProtocolNode().getSharedSession();
+        ChunkKey key = keys.getFirst();
+        if (network.getRandom().nextBoolean()) {
+            session.fetch(key, ChunkSession.Urgency.INTERACTIVE, _ -> {});
+            return;
+        }
+        KeyPath root = KeyPath.of(network.drawKeys(1).getFirst());
+        PendingKey pendingKey = new PendingKey(List.of(root.append(new KeySlot(0, key))));
+        session.fetch(pendingKey, new RequestGroup(pendingKey, 0), _ -> {});
+        reader.getScheduler().schedule(ROOT_FETCH_TIME, () -> pendingKey.resolve(key));
     }
 
     private List<Arrival> runFetches(int trialCount, BiConsumer<SimulatedNode, List<ChunkKey>> startFetch) {
