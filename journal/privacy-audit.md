@@ -99,8 +99,7 @@ No real run was large enough to show the holders' share of the goal.
 - The guess from the handshake's timing is 54% to 60% precise, against a limit of 60%. One further run at 200 nodes, with
   `--trials 200`, gave 60.9% from 233 samples.
 - A prober that slows a holder on purpose could tell a replayed latency from a new one. It has no experiment.
-- Timing tells a guard that its neighbor reads. Delaying the rebuild of a closed tunnel would slow the recovery from a
-  mass failure and gain nothing, because the time between a chunk and the next request shows the same.
+- A guard can tell that its neighbor owns a tunnel. [Decoy downloads](decoy-downloads.md) hide whether it reads.
 - Probing by eviction has no experiment. A hit and a miss take equally long, so an eviction should show nothing.
 
 ## The latency of each protection

@@ -86,9 +86,8 @@ final class ExitExperiment {
         ExitExperiment experiment = new ExitExperiment(network);
         network.installInterceptors(node -> experiment.new Observer(node));
         network.simulator.runFor(OBSERVATION_TIME);
-        List<Arrival> arrivals = experiment.runFetches(
-                options.trialCount() * TRIAL_FACTOR,
-                experiment::startTunnelFetch);
+        List<Arrival> arrivals =
+                experiment.runFetches(options.trialCount() * TRIAL_FACTOR, experiment::startTunnelFetch);
         List<Arrival> control = experiment.runFetches(options.trialCount(), network::startPlainDownload);
         // A blind guess within the color succeeds in 4/n of the trials, so the limit scales in the same way.
         double limit = MAX_SUCCESS_AT_TARGET_SIZE
