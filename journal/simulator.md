@@ -103,7 +103,7 @@ join, which real nodes had passed at 70% CPU. Its cost of a dial had counted a j
 made together. The 3,200-node runs prompted them, so they are no independent test.
 
 **Tests outside the calibration.** Later real runs at 1,002 and 6,400 nodes were within 5% in p50 and p99 and within 9% in
-hops ([the table](../docs/simulator.md#accuracy)). The earlier run at 1,002 nodes, which followed a saturated preload, is
+hops: 2.06 against 1.89, and 2.42 against 2.26. At 3,200 nodes it was 1.85 against 2.12. The earlier run at 1,002 nodes, which followed a saturated preload, is
 still missed: 490 / 738 ms against 563 / 955. At 40,000 nodes the current build simulates to
 622 / 898 ms against the old real 721 / 1,209. The +22% / +32% of a collapse would close that gap, but the old build's
 collapse was not simulated at that size. The p99 after a fault is missed by 22 to 37%. Its cause is not established. Real
@@ -114,6 +114,28 @@ alternately on a busy machine.
 
 Not done: scans in the core still take 15% of a run (`Dialer.findResponsivePeer`, `NetworkSize.update`,
 `SegmentTable.countInboundSegments`).
+
+### The minute after a fault, again
+
+On the new data path, 3,210 real nodes had a chunk p99 of 2,471 ms in that minute at 59% CPU, and the model 1,687 ms at 48%.
+So rebuilding was too cheap. [The merge of rings](overload.md#the-merge-after-a-partition) also suggested that real nodes
+see less lag than their messages suffer. At 6,000 nodes, seed 1:
+
+| Packet; dial in packets; cost on a busy core | CPU: peak, crowd, fault | Popular chunk in the fault's minute | Hot document, p99 |
+|---|---|---|---|
+| Real (all chunks) | 35, 52, 61% | 618 / 2,633 ms | 2,083 ms |
+| 120 µs; 50; 26% | 37, -, 53% | 584 / 1,865 | |
+| 120 µs; 80; 26% | 38, 62, 57% | 620 / 2,147 | 1,916 |
+| 100 µs; 80; 60% | 33, 63, 55% | 607 / 2,108 | 2,643 |
+| **100 µs; 80; 26%; a timer shows half of the wait** | 32, 56, 51% | 598 / 2,063 | 1,812 |
+
+The last row also has the later handshake limits. It fits the CPU outside the fault best, and only it lets the lag differ from
+the wait. The p99 is still 22% too low, against 32% before. The model charges nothing for probing and closing dead links, which
+is my next suspect.
+
+The third model, on the build of the real run, predicts this for 40,000 nodes at 25 a core. No real run of that size had
+started. Peak: cold chunk 603 / 888 ms, document p99 1,726 ms, 38% CPU. The fault's minute: cold chunk 703 / 2,482 ms, document
+2,065 / 6,519 ms, 99.99% within 5 s, 59% CPU. That simulation takes 24 minutes on 8 cores, 17 of them for the join.
 
 ## The trace check
 
