@@ -55,7 +55,7 @@ final class HistoryCommand {
                 split = ",",
                 paramLabel = "NAME",
                 description = "Scenarios, in the order in which they run.")
-        List<Scenario> scenarios = List.of(Scenario.values());
+        List<Scenario> scenarios = Scenario.listDefaults();
 
         @Option(
                 names = "--step",
@@ -79,6 +79,15 @@ final class HistoryCommand {
         @Option(names = "--insert-rate", paramLabel = "N", description = "Chunk inserts per second.")
         double insertsPerSecond = 2;
 
+        @Option(
+                names = "--command-clients",
+                paramLabel = "N",
+                description = "Users who run put, get and check in a loop, and interrupt and resume them.")
+        int commandClientCount;
+
+        @Option(names = "--launcher", paramLabel = "FILE", description = "The zircon program, for commands.")
+        Path launcher = Path.of("bin", "zircon");
+
         @Option(names = "--replicas", paramLabel = "K", description = "Copies that an acknowledgement promises.")
         int replicaCount = 12;
 
@@ -88,7 +97,15 @@ final class HistoryCommand {
         @Override
         public Integer call() throws IOException, InterruptedException {
             RunSettings settings = new RunSettings(
-                    scenarios, stepDuration, partitionDuration, fetchesPerSecond, insertsPerSecond, replicaCount, seed);
+                    scenarios,
+                    stepDuration,
+                    partitionDuration,
+                    fetchesPerSecond,
+                    insertsPerSecond,
+                    replicaCount,
+                    seed,
+                    commandClientCount,
+                    launcher);
             Path historyFile = clusterOption.getDirectory().resolve("history-" + seed + ".jsonl");
             clusterOption.printProgress("Recording " + historyFile);
             HistoryRun.recordHistory(

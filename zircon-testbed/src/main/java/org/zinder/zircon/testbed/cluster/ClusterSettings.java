@@ -68,7 +68,7 @@ public record ClusterSettings(
     }
 
     /** The quota follows from the address, so a node keeps it across restarts. */
-    long getQuotaBytes(String listenAddress) {
+    public long getQuotaBytes(String listenAddress) {
         return maxStorageBytes == null
                 ? storageBytes
                 : new SplittableRandom(listenAddress.hashCode()).nextLong(storageBytes, maxStorageBytes);

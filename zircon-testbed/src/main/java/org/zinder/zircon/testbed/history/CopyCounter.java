@@ -2,18 +2,19 @@ package org.zinder.zircon.testbed.history;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 
 /**
  * Counts copies by reading the nodes' slot files. It takes no lock, so it does not disturb a node. It cannot see an
- * fsync, and it counts a deleted chunk until its slot is reused.
+ * fsync.
  */
 final class CopyCounter implements AutoCloseable {
     private static final int RECENT_SLOT_COUNT = 32;
@@ -33,7 +34,7 @@ final class CopyCounter implements AutoCloseable {
      * copy that is appended during the search does not count. Older slots are searched only if the recent ones have
      * under {@code replicaCount}.
      */
-    Set<Integer> findHolders(List<ClusterNode> nodes, Item chunk, int replicaCount) throws IOException {
+    Set<Integer> findHolders(List<ClusterNode> nodes, byte[] chunk, int replicaCount) throws IOException {
         List<SlotFile> currentFiles = SlotFile.openAll(nodes);
         try {
             // In this order, a file that a concurrent wipe deletes is in at least one of the two lists.
@@ -41,22 +42,29 @@ final class CopyCounter implements AutoCloseable {
             for (SlotFile file : retainedFiles) {
                 files.add(file.withCurrentSlotCount());
             }
-            byte[] content = chunk.generateContent();
-            Set<Integer> holders = searchSlots(files, RECENT_SLOT_COUNT, content);
-            return holders.size() >= replicaCount ? holders : searchSlots(files, Long.MAX_VALUE, content);
+            Set<Integer> holders = searchSlots(files, RECENT_SLOT_COUNT, chunk);
+            return holders.size() >= replicaCount ? holders : searchSlots(files, Long.MAX_VALUE, chunk);
         } finally {
             SlotFile.closeAll(currentFiles);
         }
     }
 
-    /** Returns the number of copies of each key in the current stores of {@code nodes}. */
+    /** Returns the number of copies of each key in the current stores of {@code nodes}, without deleted ones. */
     static Map<String, Integer> countAllCopies(List<ClusterNode> nodes) throws IOException {
         Map<String, Integer> copyCounts = new HashMap<>();
+        Map<Integer, ClusterNode> nodesByIndex =
+                nodes.stream().collect(Collectors.toMap(ClusterNode::index, node -> node));
         List<SlotFile> files = SlotFile.openAll(nodes);
         try {
             for (SlotFile file : files) {
                 Set<String> keys = new HashSet<>();
-                file.visitLastSlots(Long.MAX_VALUE, chunk -> keys.add(Item.computeDigest(chunk)));
+                Set<Long> freeSlots =
+                        StoreIndex.readFreeSlots(Objects.requireNonNull(nodesByIndex.get(file.nodeIndex())));
+                for (long slot = 0; slot < file.slotCount(); slot++) {
+                    if (!freeSlots.contains(slot)) {
+                        keys.add(Item.computeDigest(file.readChunk(slot, Item.CHUNK_BYTES)));
+                    }
+                }
                 keys.forEach(key -> copyCounts.merge(key, 1, Integer::sum));
             }
         } finally {
@@ -73,11 +81,9 @@ final class CopyCounter implements AutoCloseable {
     private static Set<Integer> searchSlots(List<SlotFile> files, long slotLimit, byte[] content) throws IOException {
         Set<Integer> holders = new HashSet<>();
         for (SlotFile file : files) {
-            file.visitLastSlots(slotLimit, chunk -> {
-                if (Arrays.equals(chunk, content)) {
-                    holders.add(file.nodeIndex());
-                }
-            });
+            if (!file.findSlots(slotLimit, content).isEmpty()) {
+                holders.add(file.nodeIndex());
+            }
         }
         return holders;
     }

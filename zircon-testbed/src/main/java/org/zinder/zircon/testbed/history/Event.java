@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One line of a history. Times are microseconds of one monotonic clock since the start of the run. */
@@ -43,7 +44,7 @@ public sealed interface Event {
     /**
      * The nodes whose chunk stores held a chunk when its acknowledgement arrived.
      *
-     * @param rankings for each color, all of its nodes, closest to the key first
+     * @param rankings for each color, its nodes, closest to the key first, without the full ones that have no copy
      */
     record CopiesAtAcknowledgement(
             String item, long startMicros, long endMicros, Set<Integer> holders, List<List<Integer>> rankings)
@@ -51,6 +52,47 @@ public sealed interface Event {
 
     /** The number of running nodes whose chunk store held an acknowledged chunk at the end. */
     record CopiesAtEnd(String item, int copyCount) implements Event {}
+
+    /**
+     * One run of the {@code zircon} command.
+     *
+     * @param expected for {@code get}, the digest of the source
+     * @param received for {@code get}, the digest of the output; for {@code check}, the state that it printed
+     * @param detail its stderr
+     */
+    record Command(
+            CommandKind kind,
+            Precondition precondition,
+            int node,
+            String item,
+            long startMicros,
+            long endMicros,
+            int exitCode,
+            String expected,
+            String received,
+            String detail)
+            implements Event {
+        /** The {@code node} of a command that joins with a reader invite. */
+        static final int NO_NODE = -1;
+
+        /** The {@code exitCode} of a command that the workload interrupted. */
+        static final int KILLED = -1;
+
+        static final int TIMED_OUT = -2;
+    }
+
+    /** Whether {@code get} succeeded at the end, for an item that {@code put} published. */
+    record CommandReadBack(String item, boolean succeeded) implements Event {}
+
+    /** The share of the running nodes' capacity that is in use, counting at most k copies of a chunk. */
+    record SpaceSample(long timeMicros, double usedShare) implements Event {}
+
+    /** The end of a wait for repair. {@code lowCopyCounts} has each key with fewer than k copies. */
+    record RepairResult(long startMicros, long endMicros, int chunkCount, Map<String, Integer> lowCopyCounts)
+            implements Event {}
+
+    /** A bulletin revoked {@code node}. The other nodes ran with the replaced stamp key until {@code endMicros}. */
+    record Revocation(int node, long startMicros, long announcedMicros, long endMicros) implements Event {}
 
     /** A search of logs, metrics and state files. Each finding names a source and the text found in it. */
     record TraceScan(int sourceCount, List<String> findings) implements Event {}
@@ -97,6 +139,21 @@ public sealed interface Event {
         boolean isOnName() {
             return this == PUBLISH_EDITION || this == RESOLVE_NAME;
         }
+    }
+
+    enum CommandKind {
+        PUT,
+        GET,
+        RESUMED_GET,
+        CHECK
+    }
+
+    /** What the run has done to a command's content or invite. */
+    enum Precondition {
+        INTACT,
+        RECOVERABLE,
+        LOST,
+        INVITE_REVOKED
     }
 
     enum OutageKind {

@@ -25,6 +25,8 @@ final class FaultDriver {
     private final RunSettings settings;
     private final Consumer<String> progress;
     private final Random random;
+    private final StorageScenarios storageScenarios;
+    private final CommandScenarios commandScenarios;
 
     FaultDriver(Cluster cluster, History history, Workload workload, RunSettings settings, Consumer<String> progress) {
         this.cluster = cluster;
@@ -33,6 +35,8 @@ final class FaultDriver {
         this.settings = settings;
         this.progress = progress;
         random = new Random(settings.seed());
+        storageScenarios = new StorageScenarios(cluster, history, workload, settings.replicaCount());
+        commandScenarios = new CommandScenarios(cluster, history, workload.getCommands());
     }
 
     void runScenario(Scenario scenario) throws IOException, InterruptedException {
@@ -62,6 +66,16 @@ final class FaultDriver {
                 });
             }
             case REPLACE_ALL -> replaceNodes(nodes);
+            case DOUBLE_NETWORK -> addNodes(nodes.size(), history.getTimeMicros());
+            case LOSE_FIFTH -> {
+                history.append(new Outage(OutageKind.DOWN, fifth, history.getTimeMicros(), Long.MAX_VALUE));
+                cluster.crash(fifth);
+                storageScenarios.waitForRepair();
+            }
+            case FILL_HALF -> storageScenarios.fillStores(0.5);
+            case FILL_ALL -> storageScenarios.fillStores(1);
+            case CORRUPT_FILE -> commandScenarios.corruptFile();
+            case REVOKE_INVITES -> commandScenarios.revokeInvites(nodes.getFirst(), settings.stepDuration());
         }
         startPhase("after-" + scenario);
         Thread.sleep(settings.stepDuration());
@@ -98,11 +112,15 @@ final class FaultDriver {
             long startMicros = history.getTimeMicros();
             history.append(new Outage(OutageKind.DOWN, leaving, startMicros, Long.MAX_VALUE));
             cluster.crash(leaving);
-            List<Integer> joined = listIndexes(cluster.add(leaving.size()));
+            addNodes(leaving.size(), startMicros);
             long readyMicros = history.getTimeMicros();
-            history.append(new Outage(OutageKind.DOWN, joined, startMicros, readyMicros));
             Thread.sleep(settings.stepDuration().minus(Duration.ofNanos((readyMicros - startMicros) * 1_000)));
         }
+    }
+
+    private void addNodes(int count, long startMicros) throws IOException, InterruptedException {
+        List<Integer> joined = listIndexes(cluster.add(count));
+        history.append(new Outage(OutageKind.DOWN, joined, startMicros, history.getTimeMicros()));
     }
 
     private void recordOutage(OutageKind kind, List<Integer> nodes, Action fault)

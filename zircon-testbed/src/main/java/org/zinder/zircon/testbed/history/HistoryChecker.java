@@ -15,6 +15,9 @@ import org.zinder.zircon.testbed.history.Event.Request;
 
 /** Checks a history against each promise. A pure function of the events. */
 public final class HistoryChecker {
+    /** The network may call itself full only above this used share. */
+    static final double USABLE_SHARE = 0.7;
+
     private static final long DEADLINE_MICROS = 5_000_000;
     private static final int REQUIRED_SUCCESS_PERCENT = 99;
 
@@ -29,7 +32,12 @@ public final class HistoryChecker {
         HistoryChecker checker = new HistoryChecker(events);
         Map<Promise, List<String>> violations = new EnumMap<>(Promise.class);
         for (Promise promise : Promise.values()) {
-            violations.put(promise, checker.checkPromise(promise).toList());
+            violations.put(
+                    promise,
+                    Stream.concat(
+                                    checker.checkPromise(promise),
+                                    new CommandChecker(checker.timeline).findViolations(promise))
+                            .toList());
         }
         violations.values().removeIf(List::isEmpty);
         return violations;
@@ -47,6 +55,15 @@ public final class HistoryChecker {
             case ACK_AFTER_K -> findEarlyAcknowledgements();
             case DURABLE -> findLostItems();
             case NEWEST_EDITION -> EditionChecker.findViolations(timeline);
+            case REPAIRED ->
+                timeline.selectEvents(Event.RepairResult.class)
+                        .flatMap(result -> result.lowCopyCounts().entrySet().stream())
+                        .map(entry -> entry.getKey() + " has " + entry.getValue() + " copies");
+            case USABLE_SPACE ->
+                findRequests(request ->
+                        request.answer().status() == 507 && timeline.getUsedShare(request.endMicros()) < USABLE_SHARE);
+            case ACCURATE_CHECK -> Stream.empty(); // It concerns only commands.
+            case REVOCATION -> RevocationChecker.findViolations(timeline);
             case DEFINED_ANSWER -> findRequests(request -> !hasDefinedAnswer(request));
             case ANSWER_WITHIN_5_S ->
                 findRequests(request -> request.operation() == Operation.FETCH_CHUNK
@@ -72,11 +89,14 @@ public final class HistoryChecker {
         }
         return answer.status() == operation.successStatus
                 || (answer.status() == 404 && !operation.isWrite())
+                || (answer.status() == 507 && operation.isWrite())
+                || (answer.status() == 403
+                        && operation.isWrite()
+                        && RevocationChecker.overlapsRevocation(timeline, request.startMicros(), request.endMicros()))
                 || (answer.status() == 503 && answer.retryAfter());
     }
 
     private Stream<String> findEarlyAcknowledgements() {
-
         return timeline.selectEvents(Event.CopiesAtAcknowledgement.class)
                 .filter(copies -> timeline.countNeighborhoodCopies(copies) < timeline.getReplicaCount())
                 .map(Object::toString);
@@ -93,8 +113,9 @@ public final class HistoryChecker {
                 timeline.listSavedItems()
                         .filter(item -> !readItems.contains(item))
                         .map(item -> item + " was acknowledged and not read back"),
-                timeline.selectEvents(Event.CopiesAtEnd.class)
-                        .filter(copies -> copies.copyCount() == 0)
+                timeline.selectEvents(Event.class)
+                        .filter(event -> (event instanceof Event.CopiesAtEnd copies && copies.copyCount() == 0)
+                                || (event instanceof Event.CommandReadBack readBack && !readBack.succeeded()))
                         .map(Object::toString));
     }
 

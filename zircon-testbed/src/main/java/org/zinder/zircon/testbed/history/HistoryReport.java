@@ -46,7 +46,19 @@ public final class HistoryReport {
                 .append("\nChunks by copies at the end: ")
                 .append(countValues(
                         timeline.selectEvents(Event.CopiesAtEnd.class).map(Event.CopiesAtEnd::copyCount)))
-                .append("\n\n");
+                .append("\nCommands by precondition and exit code (-1: interrupted): ")
+                .append(countValues(timeline.selectEvents(Event.Command.class)
+                        .map(command -> command.kind() + " " + command.precondition() + " " + command.exitCode())))
+                .append('\n');
+        timeline.selectEvents(Event.RepairResult.class)
+                .forEach(result -> text.append("Waited %d s for the repair of %d chunks%n"
+                        .formatted((result.endMicros() - result.startMicros()) / 1_000_000, result.chunkCount())));
+        timeline.selectEvents(Request.class)
+                .filter(request -> request.answer().status() == 507)
+                .findFirst()
+                .ifPresent(request -> text.append("Used space at the first 507: %.0f%%%n"
+                        .formatted(100 * timeline.getUsedShare(request.endMicros()))));
+        text.append('\n');
         for (Promise promise : Promise.values()) {
             List<String> evidence = violations.getOrDefault(promise, List.of());
             text.append("%-20s %s%n"

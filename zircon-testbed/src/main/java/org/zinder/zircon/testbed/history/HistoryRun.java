@@ -45,6 +45,7 @@ public final class HistoryRun {
             driver.startPhase(Event.Phase.READ_BACK);
             workload.readBack();
             workload.scanForTraces();
+            workload.scanCommandFiles();
         }
     }
 

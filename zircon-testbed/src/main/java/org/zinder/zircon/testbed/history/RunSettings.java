@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.history;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -9,6 +10,8 @@ import java.util.List;
  * @param stepDuration how long a fault lasts, and how long the load continues after it
  * @param replicaCount the network's k
  * @param seed determines the content and the failing nodes, so each run on one cluster needs its own
+ * @param commandClientCount the concurrent users of the command
+ * @param launcher the {@code zircon} program that they run
  */
 public record RunSettings(
         List<Scenario> scenarios,
@@ -17,7 +20,9 @@ public record RunSettings(
         double fetchesPerSecond,
         double insertsPerSecond,
         int replicaCount,
-        long seed) {
+        long seed,
+        int commandClientCount,
+        Path launcher) {
     public RunSettings {
         if (!(fetchesPerSecond > 0 && insertsPerSecond > 0 && replicaCount > 0)) {
             throw new IllegalArgumentException(

@@ -54,11 +54,15 @@ final class Timeline {
     }
 
     boolean hasOutage(Request request, OutageKind... kinds) {
+        return hasOutage(request.node(), request.startMicros(), request.endMicros(), kinds);
+    }
+
+    boolean hasOutage(int node, long startMicros, long endMicros, OutageKind... kinds) {
         return outages.stream()
-                .anyMatch(outage -> outage.startMicros() <= request.endMicros()
-                        && request.startMicros() <= outage.endMicros()
+                .anyMatch(outage -> outage.startMicros() <= endMicros
+                        && startMicros <= outage.endMicros()
                         && Arrays.asList(kinds).contains(outage.kind())
-                        && outage.nodes().contains(request.node()));
+                        && outage.nodes().contains(node));
     }
 
     /**
@@ -80,6 +84,14 @@ final class Timeline {
             }
         }
         return copyCount;
+    }
+
+    /** The first sample after {@code timeMicros}, or else the last one, or else 0. */
+    double getUsedShare(long timeMicros) {
+        return selectEvents(Event.SpaceSample.class)
+                .reduce((earlier, later) -> earlier.timeMicros() >= timeMicros ? earlier : later)
+                .map(Event.SpaceSample::usedShare)
+                .orElse(0.0);
     }
 
     int getReplicaCount() {

@@ -58,6 +58,16 @@ final class TraceScanner {
         return new Event.TraceScan(sourceCount, findings);
     }
 
+    /** Searches the paths and the contents of the files under {@code root}. */
+    Event.TraceScan scanFiles(Path root) throws IOException {
+        List<Path> files = FileTrees.listFiles(root);
+        List<String> findings = new ArrayList<>();
+        for (Path file : files) {
+            findTrace(file + Files.readString(file, ISO_8859_1)).ifPresent(text -> findings.add(file + ": " + text));
+        }
+        return new Event.TraceScan(files.size(), findings);
+    }
+
     Optional<String> findTrace(String text) {
         String lowerCaseText = text.toLowerCase(Locale.ROOT);
         for (int start = 0; start + FRAGMENT_LENGTH <= lowerCaseText.length(); start++) {
@@ -69,7 +79,7 @@ final class TraceScanner {
         return Optional.empty();
     }
 
-    private void addPrefix(String text) {
+    void addPrefix(String text) {
         fragments.add(text.substring(0, FRAGMENT_LENGTH).toLowerCase(Locale.ROOT));
     }
 }

@@ -15,18 +15,23 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
+import org.zinder.zircon.testbed.cluster.ClusterSettings;
 
 /** Open-loop clients at all nodes that have a process, including paused, cut-off and starting nodes. */
 final class Workload {
     private static final int MAX_FILE_BYTES = 1_000_000;
+    private static final int COUNTED_CHUNKS_PER_FILE = 16;
     private static final int READ_BACK_CONCURRENCY = 48;
     private static final int READ_BACK_ATTEMPTS = 10;
     private static final Duration READ_BACK_RETRY_DELAY = Duration.ofSeconds(3);
 
     private final Cluster cluster;
+    private final ClusterSettings clusterSettings;
     private final History history;
     private final RecordingClient client;
     private final CopyCounter copyCounter;
@@ -34,6 +39,8 @@ final class Workload {
     private final Random random;
     private final TraceScanner traceScanner = new TraceScanner();
     private final NameWorkload names;
+    private final CommandWorkload commands;
+    private final List<String> savedKeys = new CopyOnWriteArrayList<>();
     private final List<Item> savedChunks = new CopyOnWriteArrayList<>();
     private final List<Item> savedFiles = new CopyOnWriteArrayList<>();
     private final List<Item> unacknowledgedChunks = new CopyOnWriteArrayList<>();
@@ -52,6 +59,8 @@ final class Workload {
         random = new Random(settings.seed());
         nodes = new AtomicReference<>(cluster.readState().nodes());
         names = new NameWorkload(client, traceScanner, this::selectNode, this::addSavedFile, random);
+        commands = new CommandWorkload(cluster, history, settings, traceScanner, this::addDataChunks);
+        clusterSettings = cluster.readState().settings();
     }
 
     void start() throws IOException, InterruptedException {
@@ -68,6 +77,29 @@ final class Workload {
         schedule(fetchRate / 50, this::fetchRange);
         schedule(settings.insertsPerSecond() / 10, names::publishAndResolveEdition);
         schedule(fetchRate / 10, () -> names.resolveName(names.drawName()));
+        for (int index = 0; index < settings.commandClientCount(); index++) {
+            clients.execute(() -> runAction(this::runCommands));
+        }
+    }
+
+    CommandWorkload getCommands() {
+        return commands;
+    }
+
+    /** The keys of the acknowledged chunks, and of the data chunks of the files that {@code put} published. */
+    List<String> listSavedKeys() {
+        return List.copyOf(savedKeys);
+    }
+
+    /** Inserts {@code count} chunks concurrently, and returns how many were acknowledged. */
+    int insertChunks(int count) {
+        AtomicInteger savedCount = new AtomicInteger();
+        try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < count; index++) {
+                writers.execute(() -> runAction(() -> savedCount.addAndGet(insertChunk(createChunk()) ? 1 : 0)));
+            }
+        }
+        return savedCount.get();
     }
 
     /** Starts no more requests, and waits for those in progress. */
@@ -106,6 +138,14 @@ final class Workload {
                     permits.release(weight);
                 });
             }
+            for (CommandClient.Publication publication : commands.getPublications()) {
+                int weight = READ_BACK_CONCURRENCY / 6;
+                permits.acquire(weight);
+                readers.execute(() -> {
+                    runAction(() -> readBackWithCommand(publication));
+                    permits.release(weight);
+                });
+            }
         }
         for (Name name : names.getPublishedNames()) {
             readWithRetries(() -> names.resolveName(name));
@@ -113,20 +153,42 @@ final class Workload {
         sampleLoad();
         Map<String, Integer> copyCounts =
                 CopyCounter.countAllCopies(cluster.readState().findRunningNodes());
-        for (Item chunk : savedChunks) {
-            history.append(new Event.CopiesAtEnd(chunk.name(), copyCounts.getOrDefault(chunk.id(), 0)));
+        for (String key : savedKeys) {
+            history.append(new Event.CopiesAtEnd(key, copyCounts.getOrDefault(key, 0)));
         }
+    }
+
+    /** Call this when no command runs. */
+    void scanCommandFiles() throws IOException {
+        history.append(traceScanner.scanFiles(commands.getHomeRoot()));
+    }
+
+    private void runCommands() throws IOException, InterruptedException {
+        while (!timer.isShutdown()) {
+            commands.transferNextSource(selectNode().orElse(nodes.get().getFirst()));
+        }
+    }
+
+    private void readBackWithCommand(CommandClient.Publication publication) throws IOException, InterruptedException {
+        CommandClient reader = commands.createClient();
+        boolean succeeded =
+                readWithRetries(() -> reader.downloadContent(publication, Event.Precondition.INTACT, false));
+        history.append(new Event.CommandReadBack(publication.name(), succeeded));
     }
 
     private interface Read {
         /** Returns whether the read succeeded. */
-        boolean run() throws InterruptedException;
+        boolean run() throws IOException, InterruptedException;
     }
 
-    private static void readWithRetries(Read read) throws InterruptedException {
-        for (int attempt = 1; !read.run() && attempt < READ_BACK_ATTEMPTS; attempt++) {
+    private static boolean readWithRetries(Read read) throws IOException, InterruptedException {
+        for (int attempt = 0; attempt < READ_BACK_ATTEMPTS; attempt++) {
+            if (read.run()) {
+                return true;
+            }
             Thread.sleep(READ_BACK_RETRY_DELAY);
         }
+        return false;
     }
 
     /** One reader asks before and right after the insert, which exposes a cached not-found or a late replica. */
@@ -148,14 +210,32 @@ final class Workload {
         if (node.isEmpty() || client.insert(node.get(), chunk).isEmpty()) {
             return false;
         }
+        recordCopies(chunk.generateContent(), startMicros);
+        unacknowledgedChunks.remove(chunk);
+        savedChunks.add(chunk);
+        savedKeys.add(chunk.id());
+        return true;
+    }
+
+    /** Counts the copies of evenly spaced chunks, starting with the last one, which was sent last. */
+    private void addDataChunks(List<byte[]> chunks, long startMicros) throws IOException {
+        for (int index = chunks.size() - 1; index >= 0; index -= Math.ceilDiv(chunks.size(), COUNTED_CHUNKS_PER_FILE)) {
+            recordCopies(chunks.get(index), startMicros);
+        }
+        savedKeys.addAll(chunks.stream().map(Item::computeDigest).toList());
+    }
+
+    private void recordCopies(byte[] chunk, long startMicros) throws IOException {
         long endMicros = history.getTimeMicros();
         List<ClusterNode> currentNodes = nodes.get();
         Set<Integer> holders = copyCounter.findHolders(currentNodes, chunk, settings.replicaCount());
+        Set<Integer> fullNodes = currentNodes.stream()
+                .filter(node -> !holders.contains(node.index()) && SlotFile.hasBeenFull(clusterSettings, node))
+                .map(ClusterNode::index)
+                .collect(Collectors.toSet());
+        String key = Item.computeDigest(chunk);
         history.append(new Event.CopiesAtAcknowledgement(
-                chunk.name(), startMicros, endMicros, holders, members.rankNodes(currentNodes, chunk)));
-        unacknowledgedChunks.remove(chunk);
-        savedChunks.add(chunk);
-        return true;
+                key, startMicros, endMicros, holders, members.rankNodes(currentNodes, key, fullNodes)));
     }
 
     private void publishFile() throws InterruptedException {

@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -34,12 +38,12 @@ class CopyCounterTest {
         appendSlot(keptNode, CHUNK);
         appendSlot(wipedNode, Item.createChunk(2));
         counter.retainStores(List.of(wipedNode));
-        assertThat(counter.findHolders(nodes, CHUNK, 2)).hasSize(1);
+        assertThat(counter.findHolders(nodes, CHUNK.generateContent(), 2)).hasSize(1);
 
         appendSlot(wipedNode, CHUNK);
         Files.delete(SlotFile.getPath(wipedNode));
 
-        assertThat(counter.findHolders(nodes, CHUNK, 2)).hasSize(2);
+        assertThat(counter.findHolders(nodes, CHUNK.generateContent(), 2)).hasSize(2);
         assertThat(CopyCounter.countAllCopies(nodes)).containsEntry(CHUNK.id(), 1);
     }
 
@@ -50,7 +54,33 @@ class CopyCounterTest {
         Files.delete(SlotFile.getPath(wipedNode));
         appendSlot(wipedNode, CHUNK);
 
-        assertThat(counter.findHolders(nodes, CHUNK, 2)).hasSize(1);
+        assertThat(counter.findHolders(nodes, CHUNK.generateContent(), 2)).hasSize(1);
+    }
+
+    @Test
+    void deletedCopyDoesNotCountThoughItsBytesRemain() throws IOException, SQLException {
+        appendSlot(keptNode, CHUNK);
+        Path indexFile = SlotFile.getPath(keptNode).resolveSibling(StoreIndex.FILE_NAME);
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + indexFile + "?journal_mode=WAL");
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE free_slots (slot INTEGER PRIMARY KEY)");
+            assertThat(CopyCounter.countAllCopies(nodes)).containsEntry(CHUNK.id(), 1);
+
+            statement.execute("INSERT INTO free_slots VALUES (0)");
+            assertThat(CopyCounter.countAllCopies(nodes)).isEmpty();
+        }
+    }
+
+    @Test
+    void corruptedCopyDoesNotCount() throws IOException {
+        appendSlot(keptNode, Item.createChunk(2));
+        appendSlot(keptNode, CHUNK);
+
+        assertThat(SlotFile.corruptCopies(keptNode, CHUNK.generateContent())).isOne();
+
+        assertThat(CopyCounter.countAllCopies(nodes))
+                .containsKey(Item.createChunk(2).id())
+                .doesNotContainKey(CHUNK.id());
     }
 
     private static ClusterNode createNode(int index, Path directory) {

@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +147,70 @@ class HistoryCheckerTest {
                 .containsExactlyInAnyOrder(Promise.NO_FALSE_NOT_FOUND, Promise.DURABLE);
     }
 
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # kind, precondition, node, exit code, digest or state, broken promise
+            GET,         INTACT,         -1,  0, a,
+            RESUMED_GET, INTACT,         -1,  0, b,           VERIFIED_BYTES
+            GET,         LOST,           -1,  0, b,           VERIFIED_BYTES
+            GET,         LOST,           -1,  3, '',
+            GET,         RECOVERABLE,    -1,  3, '',          NO_FALSE_NOT_FOUND
+            GET,         INTACT,         -1, 75, '',
+            GET,         INTACT,         -1,  1, '',          DEFINED_ANSWER
+            GET,         INTACT,         -1, -2, '',          DEFINED_ANSWER
+            GET,         INVITE_REVOKED, -1,  1, '',
+            GET,         INVITE_REVOKED, -1,  0, a,           REVOCATION
+            PUT,         INTACT,          3,  1, '',
+            PUT,         INTACT,          0,  1, '',          DEFINED_ANSWER
+            CHECK,       INTACT,         -1,  0, intact,
+            CHECK,       INTACT,         -1,  0, recoverable, ACCURATE_CHECK
+            CHECK,       INTACT,         -1,  3, lost,        NO_FALSE_NOT_FOUND
+            CHECK,       RECOVERABLE,    -1,  0, intact,      ACCURATE_CHECK
+            CHECK,       LOST,           -1,  0, recoverable, ACCURATE_CHECK
+            """)
+    void judgesACommandByItsPrecondition(
+            Event.CommandKind kind,
+            Event.Precondition precondition,
+            int node,
+            int exitCode,
+            String received,
+            @Nullable Promise brokenPromise) {
+        Event command = new Event.Command(
+                kind, precondition, node, "file", 11_000_000, 12_000_000, exitCode, "a", received, "");
+
+        assertThat(checkWith(command)).isEqualTo(brokenPromise == null ? Set.of() : Set.of(brokenPromise));
+    }
+
+    @Test
+    void detectsUnreadablePublicationAndIncompleteRepair() {
+        assertThat(checkWith(new Event.CommandReadBack("file", false))).containsExactly(Promise.DURABLE);
+        assertThat(checkWith(new Event.RepairResult(0, 1, 1, Map.of()))).isEmpty();
+        assertThat(checkWith(new Event.RepairResult(0, 1, 1, Map.of("a", 11)))).containsExactly(Promise.REPAIRED);
+    }
+
+    @Test
+    void allowsNetworkFullOnlyFrom70PercentOfTheCapacity() {
+        assertThat(checkWith(createInsert(2, 507))).containsExactly(Promise.USABLE_SPACE);
+
+        events.add(new Event.SpaceSample(3_000_000, 0.69));
+        events.add(new Event.SpaceSample(5_000_000, 0.70));
+        assertThat(checkWith(createInsert(2, 507))).containsExactly(Promise.USABLE_SPACE);
+        assertThat(checkWith(createInsert(4, 507))).isEmpty();
+    }
+
+    @Test
+    void requiresARevocationToApplyWithinOneMinute() {
+        events.add(new Event.Revocation(CUT_OFF_NODE, 99_000_000, 100_000_000, 200_000_000));
+
+        assertThat(checkWith(createFetch(CUT_OFF_NODE, 159_000, 1, FOUND))).isEmpty();
+        assertThat(checkWith(createFetch(CUT_OFF_NODE, 161_000, 1, FOUND))).containsExactly(Promise.REVOCATION);
+        assertThat(checkWith(createFetch(HEALTHY_NODE, 161_000, 1, FOUND))).isEmpty();
+        assertThat(checkWith(createInsert(161, 201))).containsExactly(Promise.REVOCATION);
+        assertThat(checkWith(createInsert(161, 403))).isEmpty();
+        assertThat(checkWith(createInsert(201, 201))).isEmpty();
+        assertThat(checkWith(createInsert(201, 403))).containsExactly(Promise.DEFINED_ANSWER);
+    }
+
     @Test
     void reportsTraces() {
         assertThat(checkWith(new Event.TraceScan(1, List.of("node.log: a")))).containsExactly(Promise.NO_TRACES);
@@ -180,6 +246,17 @@ class HistoryCheckerTest {
                 startMillis * 1_000 + 1,
                 Set.of(0, 4, twelfthHolder, 10, 11, 12, 20, 21, 22, 30, 31, 32),
                 rankings);
+    }
+
+    private static Request createInsert(long timeSeconds, int status) {
+        long timeMicros = timeSeconds * 1_000_000;
+        return new Request(
+                Operation.INSERT_CHUNK,
+                HEALTHY_NODE,
+                "a",
+                timeMicros,
+                timeMicros,
+                new Answer(status, true, false, "", "", ""));
     }
 
     private static Request createFetch(int node, long startMillis, long durationMillis, Answer answer) {

@@ -94,8 +94,8 @@ class HistoryRunTest {
     /** Leaves out the two promises about time, which depend on the load of the machine that runs the tests. */
     private static Map<Promise, List<String>> findUntimedViolations(
             long seed, List<Scenario> scenarios, Function<ClusterNode, String> apiUrlResolver) throws Exception {
-        RunSettings settings =
-                new RunSettings(scenarios, Duration.ofSeconds(2), Duration.ofSeconds(8), 10, 2, 12, seed);
+        RunSettings settings = new RunSettings(
+                scenarios, Duration.ofSeconds(2), Duration.ofSeconds(8), 10, 2, 12, seed, 0, Path.of("zircon"));
         Path historyFile = directory.resolve(seed + ".jsonl");
         HistoryRun.recordHistory(cluster, settings, apiUrlResolver, historyFile, System.err::println);
         Map<Promise, List<String>> violations = HistoryChecker.findViolations(History.readEvents(historyFile));
