@@ -9,7 +9,9 @@ public enum LoadMix {
     /** 350 MB of content for each node, on disks with a history. Most fetches belong to cold files. */
     ARCHIVE,
     /** What {@code zircon bench} does to a new cluster: 10 chunks for each node, and mostly popular single chunks. */
-    BENCH;
+    BENCH,
+    /** The step {@code steady} of {@code bin/benchmark}: a new cluster, and three cold chunks for each cold document. */
+    DOCUMENTS;
 
     /** What an archive's document counts toward the load. It is fixed, so that more parity does not mean fewer. */
     private static final int FETCHES_PER_ARCHIVE_DOCUMENT = 229;
@@ -18,6 +20,7 @@ public enum LoadMix {
     private static final int VIDEO_BLOCK_COUNT = Math.ceilDiv(300_000_000, ChunkCipher.BLOCK_BYTES);
     private static final int FETCHES_PER_SEEK = 1 + Math.ceilDiv(1_000_000, ChunkCipher.BLOCK_BYTES);
     private static final double CHUNK_INSERTS_PER_FETCH = 1 / 2000.0;
+    private static final int CHUNK_REQUESTS_PER_DOCUMENT = 3;
 
     /** The requests a second of each kind when readers ask for {@code fetchesPerSecond} chunks, those of files included. */
     public Map<RequestKind, Double> computeRates(double fetchesPerSecond) {
@@ -42,6 +45,14 @@ public enum LoadMix {
                         RequestKind.POPULAR_CHUNK, 0.76 * fetchesPerSecond,
                         RequestKind.DOCUMENT, 0.2 * fetchesPerSecond / DOCUMENT_BLOCK_COUNT,
                         RequestKind.CHUNK_INSERT, 3 * CHUNK_INSERTS_PER_FETCH * fetchesPerSecond);
+            case DOCUMENTS -> {
+                double documentsPerSecond = fetchesPerSecond / (DOCUMENT_BLOCK_COUNT + CHUNK_REQUESTS_PER_DOCUMENT);
+                yield Map.of(
+                        RequestKind.DOCUMENT,
+                        documentsPerSecond,
+                        RequestKind.CHUNK,
+                        CHUNK_REQUESTS_PER_DOCUMENT * documentsPerSecond);
+            }
         };
     }
 

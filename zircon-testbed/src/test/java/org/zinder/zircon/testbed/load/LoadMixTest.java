@@ -33,6 +33,11 @@ class LoadMixTest {
                         RequestKind.CHUNK_INSERT, 6.0));
     }
 
+    @Test
+    void documentsMixHasThreeChunksForEachDocument() {
+        assertRates(LoadMix.DOCUMENTS, Map.of(RequestKind.CHUNK, 55.3, RequestKind.DOCUMENT, 18.43));
+    }
+
     private static void assertRates(LoadMix mix, Map<RequestKind, Double> expectedRates) {
         Map<RequestKind, Double> rates = mix.computeRates(PEAK_FETCHES_PER_SECOND);
 

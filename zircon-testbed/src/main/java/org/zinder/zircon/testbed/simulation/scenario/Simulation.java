@@ -50,7 +50,7 @@ public final class Simulation implements AutoCloseable {
         progressListener.accept("starting " + options.nodeCount() + " nodes");
         population.startInitialNodes();
         network.runFor(MIN_JOIN_TIME);
-        if (options.loadMix() == LoadMix.BENCH) {
+        if (options.loadMix() != LoadMix.ARCHIVE) {
             population.preloadDisks(archive);
         }
         population.startChurn();
