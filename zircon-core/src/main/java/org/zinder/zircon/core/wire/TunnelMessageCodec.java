@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.wire;
 
 import java.nio.ByteBuffer;
+import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.TunnelMessage;
@@ -61,9 +62,13 @@ public final class TunnelMessageCodec {
             }
             case PROBE -> new TunnelMessage.Probe(requestId);
             case RECEIPT -> new TunnelMessage.Receipt(requestId);
-            case RESULT ->
-                new TunnelMessage.Result(
-                        requestId, reader.readOrElse(AnswerCodec::readAnswer, FetchResult.RETRY_LATER));
+            case RESULT -> {
+                Answer answer = reader.readOrElse(AnswerCodec::readAnswer, FetchResult.RETRY_LATER);
+                boolean isOutcome = answer instanceof FetchResult
+                        || answer instanceof Answer.ReplicaCount
+                        || answer instanceof Answer.NetworkFull;
+                yield new TunnelMessage.Result(requestId, isOutcome ? answer : FetchResult.RETRY_LATER);
+            }
             default -> throw WireReader.createTagError("tunnel message", tag);
         };
     }

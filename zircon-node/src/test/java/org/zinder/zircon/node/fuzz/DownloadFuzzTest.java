@@ -83,13 +83,14 @@ class DownloadFuzzTest implements FuzzTarget {
                                 .sum())
                         .isEqualTo(result.sizeBytes());
                 return true;
-            } catch (MalformedContentException refusal) {
-                assertThat(listable).isFalse();
-                assertThat(parent).isEmptyDirectory();
-                return false;
             } catch (FileSystemException nameTooLong) {
                 assertThat(parent.resolve("d")).doesNotExist();
                 return listable;
+            } catch (MalformedContentException | IOException refusal) {
+                // The client parses a packed directory itself, and the node parses a collection.
+                assertThat(listable).isFalse();
+                assertThat(parent).isEmptyDirectory();
+                return false;
             }
         } finally {
             link.listRootKeys().forEach(network::removeChunk);

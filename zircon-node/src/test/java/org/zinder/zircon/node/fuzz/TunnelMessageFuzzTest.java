@@ -5,8 +5,10 @@ import static org.zinder.zircon.node.fuzz.MessageFuzzTest.KEY;
 import static org.zinder.zircon.node.fuzz.MessageFuzzTest.STAMPED;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
@@ -19,6 +21,14 @@ import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.core.wire.TunnelMessageCodec;
 
 class TunnelMessageFuzzTest implements FuzzTarget {
+    @Test
+    void answerOfNoTunnelOperationIsRetryLater() {
+        // A result that holds a comparison of five key summaries, which exceeds the smallest padded size.
+        byte[] input = Arrays.copyOf(new byte[] {0, 0, 0, 1, 4, 7, 5, 0, 0, 0, 5}, 100);
+        assertThat(TunnelMessageCodec.decode(ByteBuffer.wrap(input)))
+                .isEqualTo(new TunnelMessage.Result(1, FetchResult.RETRY_LATER));
+    }
+
     @Override
     public List<byte[]> createSeeds() {
         return Stream.of(
