@@ -104,15 +104,21 @@ class LauncherScriptTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void archiveBelongsToRootAndHasNoDeadLink() throws Exception {
+    void archiveRuntimeHasTheModulesThatLuceneLoads() throws Exception {
+        buildArchive();
+
+        assertThat(directory.resolve("jdk-25/bin/jlink.modules")).hasContent("java.base,jdk.management");
+    }
+
+    private String buildArchive() throws IOException, InterruptedException {
         runShell(
                 "cp -R \"$1\"/{bin,docs,journal,packaging,LICENSE,*.md} .",
                 Path.of("..").toAbsolutePath().toString());
         Path programs = directory.resolve("jdk-25/bin");
-        writeFile(programs.resolve("jdeps"), "#!/bin/sh\n");
+        writeFile(programs.resolve("jdeps"), "#!/bin/sh\necho java.base,jdk.incubator.vector\n");
         writeFile(
                 programs.resolve("jlink"),
-                "#!/bin/bash\nmkdir -p \"${!#}/bin\" && cp \"${0%/*}/java\" \"${!#}/bin\"\n");
+                "#!/bin/bash\necho \"$2\" > \"$0.modules\"\nmkdir -p \"${!#}/bin\" && cp \"${0%/*}/java\" \"${!#}/bin\"\n");
         runLauncher(checkout.resolve("bin/zircon"));
         // As root, the stub gives one file the owner that all files have when another user builds the archive.
         writeFile(programs.resolve("java"), """
@@ -123,7 +129,13 @@ class LauncherScriptTest {
                 echo zircon 1
                 """);
 
-        String archive = runLauncher(checkout.resolve("bin/package")).getLast();
+        return runLauncher(checkout.resolve("bin/package")).getLast();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void archiveBelongsToRootAndHasNoDeadLink() throws Exception {
+        String archive = buildArchive();
 
         assertThat(runShell("tar --numeric-owner -tvf \"$1\"", archive))
                 .isNotEmpty()
