@@ -47,6 +47,9 @@ public final class NameService {
 
     /** Returns an edition at least as new as every one that was acknowledged before this call. */
     public Edition resolveName(FileLink name) throws IOException {
+        if (!name.isName()) {
+            throw new IllegalArgumentException("expected the link of a name, got a permanent link");
+        }
         NameResult result = Failure.RETRY_LATER;
         for (int attempt = 0; attempt < MAX_RESOLVE_ATTEMPTS && result == Failure.RETRY_LATER; attempt++) {
             result = runInSession((session, callback) ->

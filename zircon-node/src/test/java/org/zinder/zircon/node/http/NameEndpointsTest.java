@@ -56,6 +56,7 @@ class NameEndpointsTest {
             assertProblem(server.postJson(API_TOKEN, "/v1/editions", Map.of("editionLink", id)), 400);
             assertProblem(server.postJson(API_TOKEN, "/v1/editions", Map.of("key", "x", "editionLink", id)), 400);
             assertProblem(server.get("/v1/names/x"), 400);
+            assertProblem(server.get("/v1/names/" + id), 400);
 
             // The chunk endpoints promise that a key is the hash of the body.
             Chunk record = key.signRecord(Kind.EDITIONS, new NameRecord(new Edition(1, FileLink.parse(id)), 0));
