@@ -88,6 +88,11 @@ public final class ViewTracker {
         return view;
     }
 
+    /** Whether the local store limits the advertised range. Unlike the view, this is valid before the node joins. */
+    public boolean isStoreFull() {
+        return !new StorageRange(Extent.NONE, storeState.radius, storeState.hasCapacity).isUnlimited();
+    }
+
     /** The estimated number of ring nodes. */
     public int getNetworkSize() {
         return Math.max(networkSize, view.getRingNeighbors().size() + 1);

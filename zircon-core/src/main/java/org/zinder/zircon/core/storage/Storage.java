@@ -151,7 +151,7 @@ public final class Storage {
 
         return new StorageStatus(
                 repair.isSynced(),
-                !view.getOwnRange().isUnlimited(),
+                views.isStoreFull(),
                 views.isSettled() && view.hasFullNeighborhood(),
                 store.getChunkCount(),
                 store.getUsedBytes(),
