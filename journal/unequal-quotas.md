@@ -76,3 +76,6 @@ longest all had 12 to 14 copies, some just outside the neighborhood, and had the
 - The last copies after a mass failure are slow. Without churn, 1,500 nodes at 50% with the 80/20 mix had 8 copies of every key
   an hour after a fifth crashed, 10 after 100 minutes and 11 after 170. 11% of the keys then still lacked the twelfth, and
   repair had fallen to 38 kB/s. The probable limit is the download rate of the few nodes with space in the fullest regions.
+- Under churn some keys stay short for hours: 37 of 40,000 had been for over two hours, five hours after the loss of a fifth at
+  50% with log-uniform quotas. We tried serving every pull of a key with fewer than 12 holders before all others. With 1,000 nodes
+  that left 349 such keys instead of 373 in minute 148, and 205 instead of 189 in minute 227, so we dropped it.
