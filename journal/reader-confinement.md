@@ -87,9 +87,13 @@ A first use no longer takes the fastest of three seeds and of six lookups. Every
 The traces of the slowest starts showed an older fault: the pool sent all eight builds to the first guard that linked, so
 one lost packet failed all of them. It now sends two to each guard.
 
+With three of four seeds down on `mixed`, 4 of 300 first fetches then still took over 10 s. Readers behind a symmetric NAT
+waited for guards that need a hole punch, and one whose handshake with the live seed timed out waited for the dials to the
+dead ones. Trying another lookup first, and that seed again at once, left none (p99 10.5 to 8.4 s).
+
 ## Figures that passed by chance
 
 The guess from the handshake's timing is right in 57% to 59% of cases against a limit of 60%, and one run has about 1,100
 trials, a standard error of 1.5 points. A longer run of one network would not help much, since the trials of one link are
 correlated. The audit now repeats an experiment on new networks until every figure and control is 3.3 standard errors from
-its limit, and fails if 32 runs do not suffice.
+its limit, and fails if 32 runs do not suffice. At 1,000 nodes it stopped at 56.8% of 5,433 trials.
