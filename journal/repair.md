@@ -185,7 +185,7 @@ On `mixed` with 200 nodes and no fault, the two changes together raised the shar
 
 Each `Compare` scanned most of the index, and concurrent scans interleave, so they all finish last. 32 summaries of 50 GB
 took 15.6 to 15.9 s against a timeout of 10 s. `SummaryCache` keeps the summaries of blocks of 512 keys. That took the 32
-to 1.7 to 1.9 s, and a later summary from 420-475 to 20-26 ms. The other figures are in [storage](../docs/storage.md#a-full-store).
+to 1.7 to 1.9 s, and a later summary from 420-475 to 20-26 ms. The other figures are in [the measurements of 0.1.0](measurements-0.1.0.md#a-full-store).
 
 Open:
 

@@ -1,0 +1,86 @@
+# Measurements of 0.1.0
+
+These figures predate file format 2, the transfer engine and the node's G1 options.
+
+## Video in the page
+
+Headless Chromium and 100 node processes on the `reference` profile, on one 32-core machine, from Enter until the content is drawn.
+
+| Operation | Time |
+|---|---|
+| A 300 MB video starts | 1.2 to 1.6 s in 5 runs |
+| A seek in it | median 2.3 s, worst 3.2 s of 12 |
+| Stalls in the 90 s after a fifth of the nodes is killed | none in 1 run |
+
+## A full store
+
+One of 16 node processes was crashed and restarted four times under 60 fetches/s, on the `reference` profile, at 71d1e30.
+Each had a real index over **sparse slots**, plus 300 real chunks that the fetches read. The page cache of the restarted
+node's store was dropped first, and before the fourth restart it lost 0.05% of its keys. The machine had 32 cores and
+other work.
+
+| | Goal | 5 GB, 151,392 chunks | 50 GB, 1,513,923 chunks |
+|---|---|---|---|
+| Load average | | 18 to 29 | 48 to 61 |
+| Until the API answers | | 2.4, 2.4, 2.4, 2.5 s | 3.3, 3.9, 3.6, 23.8 s |
+| Until it serves a fetch from its store | 10 s | 3.7, 3.7, 4.3, 6.7 s | 5.2, 5.3, 7.5, **49.4** s |
+| Until it is synced, fourth restart | | 62 s, 409 µs per chunk | 195 s, 129 µs per chunk |
+| Peak resident memory of the largest process | 160 MiB | 117 MiB | 119 MiB |
+
+The store alone, in three
+runs with a warm page cache at 00a2da8:
+
+| Median | 5 GB | 50 GB |
+|---|---|---|
+| Lookup, through the thread pool | 45 to 209 µs | 58 to 224 µs |
+| Summary of the whole store | 19 to 21 ms | 20 to 26 ms |
+
+[The entry on repair](repair.md#a-full-store)
+has slower runs under other conditions.
+
+## NAT and slow links
+
+The `mixed` profile has round trips of 40 to 400 ms, 1 to 5% loss in bursts, 45% NAT, and 20% of the nodes at 1.5 Mbit/s up
+and 10 down.
+
+    bin/benchmark-mixed /tmp/m preload crash join    # 17 minutes; use a new directory for each run
+
+This runs 100 processes through churn and the crash of a fifth, with 20 cold chunks a second and five videos at once. The
+figures are three runs of commits 43120a0 and 9dc4325 on a 32-core AMD EPYC VM that ran other tests at the same time. Above a load
+average of 32, the nodes also waited for the processor.
+
+| Measure | Goal | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Load average, over the whole run | | 11 to 159 | 25 to 119 | 15 to 194 |
+| Chunk p99 before the crash (about 2,400 samples) | 5 s | 3.0 s | 3.2 s | 3.0 s |
+| In the minute after it (about 1,200) | 5 s | 4.4 s | 3.4 s | 2.9 s |
+| In the 2 minutes after that (about 2,400) | 5 s | 3.3 s | 2.9 s | 2.5 s |
+| Refused in the minute after it | 1% | 0.91% | 0.25% | 0% |
+| 300 MB video at 10 Mbit/s, readers that did not crash | 312 s | 284, 285, 293, 294, 301 s | 282, 291, 295, **336 s** | 288, 290 s |
+| `zircon get --invite` of 20 kB, from launch (10 samples) | 10 s | 3.3 to 4.8 s | 3.7 to 6.4 s | 3.9 to 8.5 s |
+| A new volunteer's first download, from launch (10) | 10 s | 4.9 to 7.1 s | 4.7 to 7.8 s | 5.6 to 7.1 s, and one **15.4 s** |
+| Publishing 300 MB at 20 Mbit/s | | 305 s | 227 s | 447 s |
+
+Each run read back all of its 1,320 or more acknowledged items, and no fetch gave wrong bytes or a false not-found.
+
+- The video needs 240 s at the link's rate. The readers are volunteers, whose downlink also carries repairs and other nodes'
+  tunnels. Those within the goal received 332 to 360 MB in all, and the one that missed it 370 MB.
+- In these runs only the datagrams that `zircon get` sends were impaired. The new volunteer was impaired in both directions.
+- A join is slower when most seeds are down: with 1 of 16 live, four readers took 6 to 48 s, at a load of 98 to 191.
+- Publishing is limited by the slower uplinks, because so few nodes share 12 copies of every chunk.
+
+### Resuming
+
+After 60 minutes of `kill -STOP`, four nodes of 36 fetched a chunk 2.4 to 3.9 s after `kill -CONT`, and were ready after 6 to
+20 s (30ae880). The goal is 10 s. Suspending a whole machine has not been measured.
+
+### Upload limit
+
+A `zircon node --upload-limit 200kB/s` took part in a run of 100 processes at 30ae880. An upload of its own kept it at the limit while it served,
+routed and relayed fetches, coordinated inserts and uploaded repairs. A capture of its 190,867 datagrams over 19 minutes shows at most
+202.4 kB/s in any 10 s, 1.2% over the limit.
+
+### Clock
+
+With an earlier build under libfaketime, a node joined with its clock 40 years behind. The clock then jumped to 80 years ahead, a day behind, an
+hour ahead and the true time. All 100 fetches succeeded, and no tunnel broke.
