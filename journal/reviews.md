@@ -87,3 +87,42 @@ Both were read and not run.
 
 Reading found no bug. A fetch that needs 2 to 4.7 s is cancelled in a node's first 15 s, so its retry starts over.
 `ChunkEndpointsTest` uses a new server, so it now reaches only the 2 s timeout, and no unit test covers the 4.7 s one.
+
+## Tests that changed between 9f453a2 and cd64b3a
+
+A model that wrote none of the changes read the modified and deleted tests, checkers, audit limits and simulator inputs.
+Of the browser tests it compared only the names. It found no seed or timeout that was changed to hide a failure.
+
+| Change | Verdict |
+|---|---|
+| `SlowUplinkTest` no longer needs a slow coordinator | As strict. The upper limit is the same, and two new assertions exclude an empty run. |
+| Loss counts of `ClientTest`, `DirectoryTest`, `FileServiceTest`, `UploadTest` | As strict: they lose exactly the new parity, or one chunk more. The root need not be saved last, since no link exists before every chunk is saved. |
+| `MaliciousMemberTest`, `TunnelTest` | As strict or stricter. Neither forged the answer to a key path; `RequestSchedulingTest` now does. |
+| `AuditTest`, the trace check, the history checker | Stricter. The new test of reader precision allows 88%, so it does not enforce the audit's 70%. |
+| `StripeWindowTest` deleted | Weakened: `FileReaderTest` did not check that a timeout never counts toward not-found. Restored there, and it passes. |
+| `NeighborViewTest` deleted | Weakened: no property compared local views with global placement. Restored in `PlacementTest`, and it passes. |
+| `FetchTest`: 10 s with three of four seeds down | Weakened by [design](reader-confinement.md). It holds for seeds of a listed color. Others get 15 s more, and their fetch starts after that wait. |
+| Codec tests accept appended bytes | Weakened by design, for later wire versions. Truncation is still rejected. |
+| `PacketModelTest`, `SimulatedLinkTest`, `ParityPolicyTest` | They follow the new link parity. |
+| Simulated nodes start with saved guards | An easier start. `TunnelTest` covers the drawing of guards in a growing network. |
+| The cache audit at 200 nodes | Unchanged, but it tests no cache now: it failed at 56.1%, and caching was then turned off up to 1,000 nodes. Not restored, because a large enough network takes minutes. |
+
+One run of `Experiment.CACHE` each, with 2,000 trials on `reference`, gave these accuracies for the guard's probe. The
+limit is 55%, and the standard error of a run 1.6 points. The two other probes stayed between 48.5% and 50.8%.
+
+| Nodes | Seeds | Accuracy |
+|---|---|---|
+| 2,000 | 1 | 51.0% |
+| 4,000 | 1, 1001, 2001 | 54.5%, 53.9%, 54.1% |
+| 8,000 | 1 | 54.9% |
+
+So the guard has a real signal at 4,000 and 8,000 nodes, and these runs cannot show that it is below the limit.
+
+## The transfer engine, file format 2, placement, repair and the bulletin (cd64b3a)
+
+Reading found no wrong bytes, false not-found, lost chunk or linked fetch. It found one bug: a cancelled request stayed
+in `RequestQueue` until the node's next request, and kept its file's link, keys and chunks in the heap (`no-traces`).
+`RequestSchedulingTest` failed before the fix. These were read and not reproduced or changed:
+
+- Recovery of a lost chunk gives retry-later once transfers hold 1.5 times the memory budget.
+- Requests of the shared session have one progress timeout, so other traffic extends the deadline of a stalled insert.
