@@ -130,7 +130,7 @@ volunteer's computer, and the hop count needs a run whose links have settled. [I
 Forty processes on four machines took 20 inserts a second, and after 70 s all lost power with inserts in flight. They
 were ready 35 s after the restart, and all 1,420 acknowledged chunks were read back. Nothing broke.
 
-## One script, and two rehearsals of the new data path
+## One script, and the rehearsals of the new data path
 
 The large run had lost its partition phase to decisions made while 1,000 cores waited. `bin/full-scale` now derives every step
 from one start time. Two things had been copied between hosts by hand. The crowd's link now travels as an edition of a name.
@@ -160,6 +160,12 @@ What broke in the first rehearsal was mostly the testbed:
 
 The second rehearsal first failed to start, on a JVM option that no test had used. Start a local cluster from the frozen build
 before any machine is paid for.
+
+A third rehearsal had 3,210 nodes, decoy downloads and the final handshake limits. It was the first in which every phase kept
+99%, with 99.54% for the healed fifth. Its tails were longer than the second's: the hot document's p99 was 2.54 s, and the
+slowest document took 2.49 s of 21 at peak and 5.7 s of 13 after the loss. I did not separate the decoys, the density of 27 and
+the machines. Its read-back was incomplete: the power loss dropped the lost hosts' preload histories, which had not been synced,
+and the report cannot miss an item that no history names. The first two rehearsals counted every item that they had preloaded.
 
 ### Where the CPU goes
 

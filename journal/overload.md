@@ -136,7 +136,10 @@ would: after a crash, four dials to dead nodes would block the others for 5 s. H
 0.15%, and a p99 of 2.4 s instead of 3.5 s ten seconds after a crash. I left that, because every long collection pause would
 then delay tunnels; it is the next thing to try on real nodes.
 
-The price is a slower merge on saturated hosts. In the real run a sampled host had most nodes synced after 70 s instead of 20,
+With it, the healed fifth of 3,210 real nodes served 99.54% of 4,145 fetches within 5 s, against 88.9% at the same size and
+density without any of these changes. Each is one run.
+
+The price is a slower merge on saturated hosts. With 6,000 real nodes a sampled host had most nodes synced after 70 s instead of 20,
 and inserts took up to 14 s meanwhile. A seed that lags also admits fewer joiners, which I did not measure.
 
 ## Limits
