@@ -66,7 +66,12 @@ final class FaultDriver {
                 });
             }
             case REPLACE_ALL -> replaceNodes(nodes);
-            case DOUBLE_NETWORK -> addNodes(nodes.size(), history.getTimeMicros());
+            case DOUBLE_NETWORK -> {
+                double usedShare = storageScenarios.recordUsedShare();
+                addNodes(nodes.size(), history.getTimeMicros());
+                // The new capacity counts only for requests that end after its nodes are ready.
+                history.append(new Event.SpaceSample(history.getTimeMicros(), usedShare));
+            }
             case LOSE_FIFTH -> {
                 history.append(new Outage(OutageKind.DOWN, fifth, history.getTimeMicros(), Long.MAX_VALUE));
                 cluster.crash(fifth);

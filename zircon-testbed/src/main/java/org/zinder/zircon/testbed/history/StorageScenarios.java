@@ -44,7 +44,7 @@ record StorageScenarios(Cluster cluster, History history, Workload workload, int
         history.append(new Event.RepairResult(startMicros, history.getTimeMicros(), keys.size(), deficits));
     }
 
-    private double recordUsedShare() throws IOException {
+    double recordUsedShare() throws IOException {
         ClusterState state = cluster.readState();
         long timeMicros = history.getTimeMicros();
         long capacity = state.findRunningNodes().stream()
