@@ -137,8 +137,9 @@ The third model, on the build of the real run, predicts this for 40,000 nodes at
 started. Peak: cold chunk 603 / 888 ms, document p99 1,726 ms, 38% CPU. The fault's minute: cold chunk 703 / 2,482 ms, document
 2,065 / 6,519 ms, 99.99% within 5 s, 59% CPU. That simulation takes 24 minutes on 8 cores, 17 of them for the join.
 
-The chosen model, on the later build, predicts at peak: cold chunk p99 0.84 s, document p99 1.71 s. The real run was then
-preloading, and I had seen none of its figures.
+The chosen model, on the later build, predicts at peak: cold chunk 590 / 867 ms, document p99 1,707 ms, 36% CPU. In the
+fault's minute: cold chunk 683 / 2,375 ms, document 1,637 / 6,664 ms, 99.99% within 5 s, 56% CPU. The real run had by then
+started its peak load, but not its faults, and I had seen none of its figures.
 
 ## The trace check
 
