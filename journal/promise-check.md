@@ -7,6 +7,8 @@ the manual and the commands' help, without reading the core, the node, the simul
 `docs/history-checker.md`. They were fixed before the first run. Two have changed since, before run 10: see
 [the review](#the-review-of-the-checkers-change).
 
+The tables below describe 9f453a2. [The check after the new data path](#the-check-after-the-new-data-path) adds rules and runs.
+
 ## What is promised
 
 | Promise | Source | Check |
@@ -441,6 +443,101 @@ saved, only after the partition healed.
 
 The load peaked at 86, against 120 in run 11, which had a late answer. The checker downloads no directory, and its nodes listen on
 127.0.0.1. So this run tests neither the changed skipping nor a seed's choice among several addresses.
+
+## The check after the new data path
+
+The data path, placement, the bootstrap and the wire protocol were rebuilt after 9f453a2, and bulletins, names and collections were added.
+The checker was extended from the manual and the format pages, by someone who wrote none of that code. Of the product, only the `check`
+command's output fields, the authority's invite files and the nodes' JVM launch were read.
+
+### What was added
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which chunks belong to a file? | A second encoder, written from `formats/files.md`, computes the data chunks from the link and the source. | `zircon check` and the product's decoder, which are under test |
+| Is a copy still stored? | A snapshot of the index names the free slots. | Hashing every slot counts evicted copies. The live index is locked. |
+| Which full nodes may decline a key? | Those whose slot file has reached 93% of the quota. This is lenient, since the file never shrinks. | The advertised radius, which is the node's own report |
+| Is `check` right? | The run corrupts known chunks in every store, so it knows the state. | Comparing two runs of `check` |
+
+`HistoryCheckerTest` breaks each new rule in a synthetic history. Seed 230106 ran `corrupt-file,revoke-invites` on 20 nodes with a
+`--launcher` that appends a byte to each download, answers `intact` and drops `announce`. It broke `verified-bytes` 4 times,
+`accurate-check` 3 times and `revocation` 13 times, and nothing else.
+
+### Runs on a host that ran nothing else
+
+A virtual machine with 8 cores, one node per process, `--profile reference`. The seed selects content and faults. Locations and quotas are
+new in each cluster.
+
+    # Run 15, 8fba3e9d, before the extension
+    bin/zircon cluster up --dir DIR --nodes 40 --profile reference
+    bin/zircon history run --dir DIR --seed 230101
+
+    # Run 16, 279d04fa
+    bin/zircon cluster up --dir DIR --nodes 40 --profile reference --storage 7MB --max-storage 29MB
+    bin/zircon history run --dir DIR --seed 230109 --step 10s --insert-rate 0.5 --scenario fill-half,lose-fifth,fill-all
+
+    # Run 17, 8f1e1945
+    bin/zircon cluster up --dir DIR --nodes 20 --profile reference
+    bin/zircon history run --dir DIR --seed 230110 --step 10s --partition 40s --command-clients 2 --scenario \
+      revoke-invites,double-network,corrupt-file,kill-fifth,pause-fifth,partition-fifth,wipe-fifth,restart-all
+
+**Run 15 failed `answer-within-5-s`**, with 371 of 54,071 chunk fetches. The other nine checks held. All 3,511 chunks had at least 12 copies at
+the acknowledgement and at the end, and all were read back, as were 535 files and 4 names. The worst minute served 1,268 of 1,273 fetches in time.
+
+| Phase | Late answers | Slowest | Highest load average |
+|---|---|---|---|
+| `restart-all` | 329 | 18.6 s | 82 |
+| `replace-all` | 42 | 7.7 s | 35 |
+
+The checker starts about 30 requests a second. 370 of the late answers overlap an interval of 0.7 to 9.8 s in which it recorded no answer
+from any node, and in most such intervals it started no request either. Late answers of different nodes then end together. So the checker
+stalled, and the history cannot show whether the nodes were late too. The probable cause is its search for copies, which read whole slots on
+the threads that take the timestamps. It now compares 16 bytes first. The full-length run was not repeated. Starting nodes cause the load,
+but cost less than before: 6 to 8 CPU-seconds each until 16 are ready, against 11 to 13 at 9f453a2, in one run of each.
+
+**Run 16 failed `usable-space`**, with 9 requests. From 52 to 78 s after the loss of a fifth, while repair ran, 15 of 17 writes got 507, "the
+network is full". The copies took 64% of the capacity at the first, and 72% at the last. Counting 12 copies of every chunk, lost ones too,
+gives an estimated 70% at the first. Inserts then succeeded again until 79%, without new space. So a transient state is reported as full,
+where retry-later would be right. The cause was not isolated, and it is not fixed. The other 13 checks held: all 707 chunks were back at 12
+copies after 91 s, and all 827 had 12 at the end, at 88%.
+
+**Run 17 broke no promise up to its read-back, but its final verdict was not collected.** The history was checked when all scenarios had
+ended, and all 816 chunks and 123 files had been read back. The read-back of the 4 names and of the commands' publications, the last count of
+copies and the last search for traces are missing, so `durable` and `complete-run` are unconfirmed. It had 16 killed `put`, 11 resumed `get`
+and 37 `check`. Every fetch at a healthy node succeeded, and no answer was late, although the load average reached 71 in `restart-all`.
+
+### Runs on a shared machine
+
+It had 32 cores and a load average of up to 96. Except in the last row, the nodes shared processes, so a crash was no SIGKILL. The first five
+rows used the extension before it was merged.
+
+| Seed | Product | Nodes | Profile | Scenarios | Result |
+|---|---|---|---|---|---|
+| 230102 | 8fba3e9d | 24 | `loopback` | `corrupt-file,revoke-invites`, 1 command client | Aborted. The checker gave the authority's invite files wrong names, so the nodes restarted with the old key. |
+| 230103 | 8fba3e9d | 32, of 6 to 20 MB | `loopback` | `fill-half,lose-fifth,fill-all` | Held. First 507 at 78%. |
+| 230104 | ace00292 | 20, growing to 62 | `reference` | `revoke-invites,double-network,corrupt-file,lose-fifth,double-network,partition-fifth`, 2 command clients | Held. 18 killed `put`, 15 resumed `get`, 49 `check`. |
+| 230105 | ace00292 | 64, of 7 to 29 MB | `loopback` | `fill-half,lose-fifth,fill-all,kill-fifth,fill-all,wipe-fifth,fill-all` | Held. First 507 at 89%. 774 of 1,401 chunks had 10 or 11 copies about 80 s after the wipe. |
+| 230107 | ace00292 | 16, growing to 128 | `reference` | `double-network` three times, `wipe-fifth,restart-all`, 4 command clients | Held. 16 killed `put`, 12 resumed `get`, 36 `check`. |
+| 230108 | 279d04fa | 48, of 7 to 29 MB | `reference` | `fill-all,partition-fifth,double-network,lose-fifth,fill-all,restart-all` | **Failed `usable-space`** 68 times, by an error of the checker: it judged refusals at 91% by a sample from after the growth. The other checks held. |
+| 230108 | 8f1e1945 | 48, of 7 to 29 MB | `reference` | `fill-all,double-network,fill-half`, with that error fixed | Held. First 507 at 89%. |
+| 230101 | 8f1e1945 | 40 processes | `reference` | The six defaults, with `--step 25s --partition 2m` | Held. All 1,259 chunks had at least 12 copies at the end. |
+
+With every copy of 1 or 5 chunks corrupt, `check` answered `unknown` in 3 of 4 cases here, while `get` succeeded. That is allowed, but is
+less useful than `recoverable`.
+
+### Not covered
+
+| Area | Missing |
+|---|---|
+| Full and unequal stores | Quotas other than uniform ones of at most 750 chunks; commands on a full network; a full file system |
+| Growth | More than 128 nodes |
+| One-command readers | Which members learn the reader's address; a reader who is cut off; a limit on their retry-later answers |
+| Resumed transfers | The fsync of the output; a source that changes between two runs of `put`; whether a resumed command skips finished work |
+| `check` | `--sample`, its replica counts, and a lying member |
+| Format 2 | Copies of parity, index and root chunks, which are only read; two index levels; files of version 1 |
+| Names and collections | A lying member; `add`, `remove`, `ls` and `search`; later editions of a collection |
+| Revocation | A modified node that keeps using a replaced stamp key; forged or replayed bulletins; revocation during a partition |
+| Others | Partitions longer than 10 minutes, power loss, `unlinkable` and `deniable` |
 
 ## The check of the manual
 
