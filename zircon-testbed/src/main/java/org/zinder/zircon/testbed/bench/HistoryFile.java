@@ -7,7 +7,6 @@ import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ final class HistoryFile implements Closeable {
 
     private final Path path;
     private final FileOutputStream file;
-    private final OutputStream compressed;
+    private final GZIPOutputStream compressed;
 
     private HistoryFile(Path path) throws IOException {
         this.path = path;
@@ -99,6 +98,9 @@ final class HistoryFile implements Closeable {
 
     @Override
     public synchronized void close() throws IOException {
-        compressed.close();
+        try (compressed) {
+            compressed.finish();
+            file.getFD().sync();
+        }
     }
 }
