@@ -63,7 +63,7 @@ p99 was 4.07 s (3.9, 4.1 and 4.1 s by host), and all 1,959 acknowledged items we
 
 The commits ran alternately on an idle 32-core VM, each on its own copy of one preload. The baseline ran only
 `bin/benchmark DIR restart`, selected with `ZIRCON`. That step starts 10 s after the last JVM is ready and fetches about
-370 chunks a second. 30ae880 went on to [the other steps](../docs/performance.md#real-processes). Times are in seconds.
+370 chunks a second. 30ae880 went on to [the other steps](measurements-0.1.0.md#real-processes). Times are in seconds.
 
 | Measure | Samples per run | `baseline` | 30ae880 |
 |---|---|---|---|

@@ -84,3 +84,42 @@ routed and relayed fetches, coordinated inserts and uploaded repairs. A capture 
 
 With an earlier build under libfaketime, a node joined with its clock 40 years behind. The clock then jumped to 80 years ahead, a day behind, an
 hour ahead and the true time. All 100 fetches succeeded, and no tunnel broke.
+
+## Real processes
+
+The goals are those of 0.1.0. Its step `crash` is now named `crash_at_load`.
+
+    bin/benchmark /tmp/b preload
+    bin/benchmark /tmp/b restart publish get crash                 # run three times
+    bin/benchmark /tmp/b video steady                              # likewise, after a new preload
+    bin/zircon bench report /tmp/b/results/steady                  # merges the runs
+
+These are 100 processes on `reference`, on one otherwise idle 32-core AMD EPYC VM, without churn. `video` and `steady` are of
+commit 43120a0, `get` of ee19923, and the other steps of 2187a2b. Path caches are off, so every read is cold. `steady` fetches 217 chunks a second,
+22 times the peak load per node, and `crash` adds a video to that. `video` runs at the peak load. Lists hold the three runs. No
+request was refused, and none returned wrong bytes or a false not-found.
+
+| Measure | Goal | Result | Samples | Step | Met |
+|---|---|---|---|---|---|
+| **Cold 7 MB document, p99** | 4 s | **5.30 s** (4.81, 5.63, 5.30); p50 2.60, maximum 8.1 | 1,005 | `steady` | **no** |
+| Cold chunk, p99 | 1.4 s | 0.70 s (0.76, 0.67, 0.73); p50 0.42 | 3,015 | `steady` | yes |
+| Chunk p99 in the minute after a fifth crashes | 2.5 s | 1.42, 1.46, 1.51 s | 3,260 | `crash` | yes |
+| Slowest document, same minute | 7 s at p99 | 6.1, 7.0, 7.7 s | 182 | `crash` | **no** |
+| A video in progress at that crash | completes | 62, 67, 73 s | 3 | `crash` | yes |
+| 300 MB video, as the first transfer of new processes | 45 s | 45.4, 49.3, 50.6 s | 3 | `video` | **no** |
+| The same after a minute of load, on a shared machine | 45 s | 39.7 to 45.6 s, mean 42.2 | 8 | `video` without inserts and seeks | 6 of 8 |
+| First megabyte | 3 s | 1.69, 1.43, 1.47 s | 3 | `video` | yes |
+| Seek, p95 | 3 s | 2.08, 2.24, 1.99 s | 60 | `video` | yes |
+| Insert, p50 | 2.5 s | 1.76, 1.61, 1.59 s | 120 | `video` | yes |
+| Publishing 300 MB | 180 s | 161, 161, 162 s | 3 | `publish` | yes |
+| `zircon get` over `curl`, medians for 10 kB | 0.5 s | 0.21, 0.17, 0.17 s | 27 each | `get` | yes |
+| CPU per fetch, with the impairment's own cost | 4 ms | 23.8, 26.6, 21.9 ms | | `steady` | **no** |
+| Peak resident memory, largest process | 160 MiB | 157, 155, 157 MiB | 300 | `restart` to `crash` | yes |
+
+The VM waited for its host's processors in the first run of `video` and `steady`. The impairment's code takes about 5% of the CPU time, without the wakeups that it adds. These runs do not cover `mixed`,
+the flash crowd, repair traffic or a 50 GB store. The journal has [the comparison with the baseline](baseline.md),
+[the cost of the parity budget](nat-and-slow-links.md#what-the-budget-costs) and
+[the CPU profile](cpu-and-memory.md).
+
+In [a soak](soak.md#run-f-22-times-the-peak-load) of 100 minutes at the load of `steady`, with churn, descriptors and threads were flat. Resident memory was not:
+its mean rose from 137.0 to 139.3 MiB in the last hour, mostly in native memory. `zircon node` closes links at [256 MiB of that](../docs/transport.md#limits-on-peers).
