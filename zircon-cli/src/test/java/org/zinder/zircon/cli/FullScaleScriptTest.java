@@ -33,12 +33,12 @@ class FullScaleScriptTest {
         assertThat(runScript("schedule PLAN 1000", 0)).isEqualTo("""
                 1000 join 2000 nodes on 10 hosts
                 1190 preload
-                1425 peak
-                1545 crowd
-                1685 FAULT cut-off g h
-                1755 FAULT heal
-                1835 FAULT power-loss i j
-                1915 read-back
+                1495 peak
+                1615 crowd
+                1755 FAULT cut-off g h
+                1825 FAULT heal
+                1905 FAULT power-loss i j
+                1985 read-back
                 """);
     }
 
