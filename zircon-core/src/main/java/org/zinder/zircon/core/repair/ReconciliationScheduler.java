@@ -21,7 +21,7 @@ final class ReconciliationScheduler {
     /** The delay of any other reconciliation, which merges the changes of that time. */
     private static final Duration CHANGE_DELAY = Duration.ofSeconds(8);
 
-    /** The delay after a departure in another color, whose surplus copy this color may have relied on. */
+    /** The delay after a change in another color, whose surplus copy this color may have relied on. */
     private static final Duration OTHER_COLOR_DELAY = Duration.ofSeconds(90);
 
     /** Limits the backoff of a node that abstains on all keys. */
@@ -103,7 +103,8 @@ final class ReconciliationScheduler {
                 || (!arrived.isEmpty() && puller.getBacklogCount() > 0)) {
             scheduleWithin(CHANGE_DELAY.plus(rangeDelay));
         }
-        if (!departed.isEmpty()) {
+        // An arrival can displace a holder from a key's neighborhood.
+        if (!departed.isEmpty() || !arrived.isEmpty()) {
             scheduleWithin(OTHER_COLOR_DELAY);
         }
         previous.getOtherNodes().forEach(index -> {
