@@ -190,3 +190,90 @@ keepalive interval would save most, and was rejected because it delays the detec
 At 25 nodes a core the crowd takes 52%. Scaling the idle 32% by the links (213 over 190) and the rest by the links of a path
 (about 6 over 5.4) gives 58% at 40,000 nodes. So 29 nodes a core would just stay under the limit of 70%. But faults already
 take 88% at 25, and the preload 75%, so the density stays: 200 machines, at 27 core-hours a minute.
+
+## The rehearsal on 6,000 nodes in detail
+
+### Method
+
+The figures are from one run of [`bin/full-scale`](../docs/full-scale.md#repeating-the-run), on commit `759a24ba` with the change of `2a1d9793`.
+That build had no decoy downloads, and its handshakes yielded to fetches later than they do now.
+
+Each of 30 AMD EPYC virtual machines with 8 cores and 32 GiB ran 200 nodes in one JVM, on the `reference` profile with an
+MTU of 1,500. Every node had its own identity, UDP socket and store, with a quota between 0.5 and 5 GB. So 25 nodes shared a
+core, which also carried the machine's tunneled traffic. The machines' speeds can differ by a factor of 2.
+
+The load was the peak of 0.1 chunk fetches a second for each node (76% popular chunks, 4% cold chunks, 20% cold documents),
+with inserts and 15% hourly churn. The crowd was the goal's 100 downloads a second, scaled to 15.
+
+### Promises
+
+There was no wrong byte and no false not-found. After all faults, all 14,297 acknowledged items were read back, 3.7 GB.
+
+| Phase | Chunk fetches | Within 5 s (promised: 99%) | p50 | p99 | CPU of the median machine |
+|---|---|---|---|---|---|
+| Peak load with videos, 120 s | 57,973 | 100% | 0.50 s | 0.72 s | 29 to 51% |
+| Flash crowd, 120 s | 57,510 | 100% | 0.53 s | 0.85 s | 49 to 55% |
+| The next 20 s | 9,578 | 99.93% | 0.51 s | 0.73 s | 32 to 36% |
+| A fifth cut off for 70 s: the others | 26,841 | 99.95% | 0.57 s | 2.4 s | Up to 90% |
+| The same: that fifth, to which nothing is promised | 6,789 | 71% | 1.7 s | refused | Up to 95% |
+| 80 s after healing: the others | 30,755 | 100% | 0.55 s | 1.3 s | Up to 82% |
+| The same: that fifth | 7,621 | **98.2%** | 0.92 s | refused | 94% for 40 s |
+| The minute after another fifth lost power | 22,712 | 99.87% | 0.62 s | 2.6 s | Up to 88% |
+| The next 20 s | 7,666 | 100% | 0.56 s | 1.0 s | 38 to 68% |
+
+### Goals
+
+A p99 of fewer than 100 samples is the slowest one.
+
+| Measure | Goal | Measured | Samples | Met |
+|---|---|---|---|---|
+| Cold 7 MB document, p99 | 2.2 s | 1.71 s (p50 1.46 s) | 69 | Yes, with too few samples |
+| The same in the minute after the loss | 3 s | **3.4 s** (p50 1.63 s) | 34 | **No** |
+| Cold chunk, p99 | 0.7 s | **0.72 s** | 2,912 | **No** |
+| The same in the minute after the loss | 1.4 s | **2.8 s** | 1,108 | **No** |
+| The crowd's document, p99 | 2.2 s | 2.08 s (p50 1.56 s) | 1,799 | Yes |
+| 300 MB video | 32 s | At most 30.5 s | 3 | Yes |
+| Its first megabyte | 1.3 s | At most 1.08 s | 3 | Yes |
+| Seek, p95 | 1.3 s | **1.44 s** | 60 | **No** |
+| `zircon get --invite` of a document by a returning reader, p50 | 3 s | **3.7 s** | 30 | **No** |
+| The same on first use, with an invite that lacks the seeds' colors | 3.6 s | **4.8 s** | 30 | **No** |
+| CPU per fetch in the crowd, with the impairment | 8 ms | **11 ms** | 384,986 | **No** |
+
+After a fault, 25 nodes rebuild their links on each core, which a volunteer's computer does for one. Inserts then slow down
+most: from a p50 of 1.7 s at peak load to 17 s for the slowest chunk, and 32 s for a document. A machine's nodes used at most
+6.6 GiB, or 34 MiB each.
+
+Not measured on many machines: publishing at peak load, the `mixed` profile, repair with full stores, linked fetches, and faults on nodes that have a
+core each. The machines that lose power do not bring their nodes back, so this run does not test their disks;
+[an earlier one did](#power-loss).
+
+## 40,000 nodes on 200 machines
+
+[The results](../docs/full-scale.md) are good at peak load, and a collapse in the crowd and after the loss of a fifth. The 58% of
+CPU that we had extrapolated for the crowd became 98% within 20 s. These are the counters of host 0, for its 200 nodes and 10 s:
+
+| Second | Attempts of its clients | Routed fetches | Rerouted requests | Links | Tunnels |
+|---|---|---|---|---|---|
+| 270, peak | 671 | 388 | 3 | 38,376 | 2,388 |
+| 290, the crowd's first 10 s | 1,937 | 13,062 | 11,111 | 38,099 | 1,956 |
+| 300 | 973 | 30,893 | 18,408 | 35,312 | 813 |
+| 320 | 131 | 43,611 | 7,919 | 24,640 | 53 |
+| 580, 10 s after the loss | 158 | 1,660 | 2,622 | 33,289 | 1,815 |
+| 610 | 171 | 24,498 | 19,004 | 25,061 | 392 |
+
+Clients sent less, while hops handled up to 110 times the peak's fetches. So the multiplication is in `Forwarder`: a hop whose
+peer acknowledges late sends the fetch to another, and each copy does the same at the next hop. Tunnels then time out and links
+close, and rebuilding them prolongs the overload. The rehearsals have about one greedy hop less, which is probably why they
+passed. The simulator's shared cores did not reproduce it either.
+
+Nothing has been tried yet. The candidates are a budget that limits a hop's reroutes to a share of its forwarded requests, and
+dropping a request that has waited longer than its sender does. A smaller network at a higher density should reproduce it first.
+
+The run's tools failed in three ways:
+
+- Joins ended 42 s late on the median host and 160 s on the slowest, so 42 hosts would have run no load. I let them join the peak
+  late while the run was in progress, and the script now does that. Hosts read each other's chunks on a fixed schedule, so the
+  six latest caused 1,034 not-found answers, each at least 2.5 s before its host had finished its preload. The load should
+  skip chunks whose insert has not been acknowledged.
+- The read-back asks for over three times the peak load, and began in the overload. No host had finished after 95 s.
+- The machines' budget ended before its results were copied. A history should record read-backs as they succeed.

@@ -123,3 +123,62 @@ the flash crowd, repair traffic or a 50 GB store. The journal has [the compariso
 
 In [a soak](soak.md#run-f-22-times-the-peak-load) of 100 minutes at the load of `steady`, with churn, descriptors and threads were flat. Resident memory was not:
 its mean rose from 137.0 to 139.3 MiB in the last hour, mostly in native memory. `zircon node` closes links at [256 MiB of that](../docs/transport.md#limits-on-peers).
+
+## The simulator at 40,000 nodes
+
+    bin/zircon simulate SCENARIO --duration 4h --seed 1 --json    # 40,000 nodes, peak load, returning churn
+
+A simulated hour takes 12 to 21 minutes on 8 cores, with a 28 GB heap. The figures are of commit 30ae880, and ranges are over
+5 seeds unless a row says otherwise. The simulator is [close to real runs](simulator.md) of up to 6,400 nodes, except
+that **its p99 in the minute after a fault is 22 to 37% too low**.
+
+| Measure | Goal | Result | Run | Met |
+|---|---|---|---|---|
+| **Cold 7 MB document, p99** | 4 s | **2.56 s** | `steady` | yes |
+| Cold chunk, p99 | 1.4 s | 0.82 s | the same | yes |
+| 300 MB video, p50; slowest of 3,108 | 45 s | 32 s; 46 s | the same | at the median |
+| First megabyte; seek, p95 | 3 s | 1.7 s; 1.8 s | the same | yes |
+| Insert, p50 | 2.5 s | 1.80 s | the same | yes |
+| Chunk p99 in the minute after a fifth crashes | 2.5 s | 1.66 to 1.69 s | `fifth-at-once --duration 20m` | yes |
+| Document p99, same minute (about 830 samples a seed) | 7 s | 3.73 to 4.00 s | the same | yes |
+| `mixed`: chunk p99; in the crash minute | 5 s | 3.3 s; 4.2 s | `fifth-at-once --profile mixed --duration 16m`, 2 seeds, 43120a0 | yes |
+| `mixed`: video at 10 Mbit/s | 312 s | At most 286 s, 12 readers | the same | yes |
+| Crowd: p99 of chunks; of the hot file | 2.1 s; 6 s | 0.84 s; 3.01 s | `flash-crowd --duration 14m`, 1 seed | yes |
+| Crowd: requests that holders serve | 10% | 6.8%, and 99.8% without caches | the same | yes |
+| Chunk p99 at 100,000 fetches/s | 2.5 s | 1.66 s; documents take 25 s | `steady --load 100000 --duration 2m`, 1 seed | yes |
+| Repair upload per node, `returning` | 35 kB/s | 37 to 39 kB/s | `steady` | **no** |
+| Repair upload per node, `permanent` | 230 kB/s | 197 to 199 kB/s | `steady --churn permanent` | yes |
+| Highest share of an uplink for repair, without a fault | 25% | 22.2% | `steady --duration 20m`, 1 seed, 2d7e7b0 | yes |
+
+Repair figures leave out key lists, which cost another 3 to 7 kB/s on full stores. Over 24 hours at 2,000 nodes, `returning`
+needs 33 to 35 kB/s (2 seeds). At 200,000 fetches/s the network answers 98.5% of chunk fetches within 5 s and refuses the rest.
+
+### Faults
+
+| Scenario | Seeds | Million fetch requests | Lost | False not-found | Linked | Within 5 s, worst minute | Fewest copies: live / readable by any color |
+|---|---|---|---|---|---|---|---|
+| `steady`, `returning`, 4 h | 5 | 297 | 0 | 0 | 0 | 100.00% | 6 / 4 |
+| `steady`, `permanent`, 4 h | 5 | 297 | 0 | 0 | 0 | 100.00% | 5 / 2 |
+| `fifth-afternoon`, 4 h | 5 | 296 | 0 | 0 | 0 | 100.00% | 6 / 3 |
+| `fifth-at-once`, 20 min | 5 | 25 | 0 | 0 | 0 | 99.99% | 3 / 1 |
+| `partition`, 20 min | 5 | 26 | 0 | 0 | 0 | 99.97% | 3 / 1 |
+| `partition-one-way`, 20 min | 5 | 26 | 0 | 0 | 0 | 99.98% | 3 / 1 |
+| `fifth-at-once`, `mixed`, 16 min | 2 | 9 | 0 | 0 | 0 | 99.51% | 4 / 1 |
+
+### Plots
+
+The crowd is of 30ae880, and the other plots are of [earlier commits](simulations-at-scale.md#the-first-runs).
+
+Repair through the loss of a fifth. The unpaced control starts from the same disks, so it is busy before the loss too.
+
+![Repair traffic and latency, paced and naive](../docs/images/repair.svg)
+
+Greedy hops over 24 hours of churn at 10,000 nodes, and by network size:
+
+![Hops over time](../docs/images/hops-over-time.svg)
+![Hops by network size](../docs/images/hops-by-size.svg)
+
+Latency by load, and the holders' load in a crowd:
+
+![Latency by load](../docs/images/load.svg)
+![Holder load with and without caches](../docs/images/crowd.svg)

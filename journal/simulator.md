@@ -152,3 +152,21 @@ started its peak load, but not its faults, and I had seen none of its figures.
 
 The check compares nodes, never colors, so it does not assume the rule that it tests. With exits that route through all
 colors it fires at 16, 32 and 1,000 nodes.
+
+## Against 6,000 real nodes
+
+Figures are real / simulated, in ms, each from one run. [The real run](full-scale-run.md) had a slightly older build, and helped
+to set the costs of a shared core, so this is no independent test. The simulated peak is the last minute of the first command.
+
+    cluster="--nodes 6000 --nodes-per-core 25 --extra-round-trip 4.7 --mix bench --churn permanent --warm-up 2m --seed 1"
+    bin/zircon simulate fifth-at-once $cluster --duration 4m
+    bin/zircon simulate flash-crowd $cluster --duration 2m
+
+| Phase | Request | p50 | p99 | CPU | Real samples | Within 20% |
+|---|---|---|---|---|---|---|
+| Peak | Cold chunk | 503 / 516 | 717 / 752 | 35% / 35% | 2,912 | Yes |
+| Peak | Document (simulated p50: whole run) | 1,461 / 1,401 | 1,708 / 1,568 | | 69 | Yes |
+| Crowd | Cold chunk | 535 / 531 | 856 / 772 | 52% / 56% | 2,859 | Yes |
+| Crowd | Hot document | 1,558 / 1,481 | 2,083 / 1,812 | | 1,799 | Yes |
+| The minute after a fifth crashes | Cold chunk | 620 / 596 | 2,766 / 2,108 | 61% / 51% | 1,108 | Not p99: -24% |
+| The minute after a fifth crashes | Document | 1,630 / 1,488 | 3,396 / 4,851 | | 34 | Not p99: +43% |

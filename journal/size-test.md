@@ -81,6 +81,8 @@ All runs have `--nodes 200`, the `reference` profile and `returning` churn on bo
 | `partition-long --duration 30h --load 2 --seed 3` | 03bcb87 | 0 | 0 of 17 | 0 of 6,268 |
 | `partition-shrinking --duration 10h --load 4 --seed 1` | 9f453a2 and this change | 0 | 0 of 16 | 0 of 1,832 |
 
+Runs of 14 days need 65 to 140 minutes. Each one that we started was interrupted, the longest on its tenth day, and gave no report.
+
 In the shrinking run, 1% of the nodes were ready while the sides were equal, so 3 of the 50 inserts on the larger side were refused.
 
 A week of `day-night`, with this change and the earlier placement and data path, refused none of 164 file and 335 chunk inserts, and at
