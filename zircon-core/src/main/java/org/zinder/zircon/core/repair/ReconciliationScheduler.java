@@ -103,8 +103,8 @@ final class ReconciliationScheduler {
                 || (!arrived.isEmpty() && puller.getBacklogCount() > 0)) {
             scheduleWithin(CHANGE_DELAY.plus(rangeDelay));
         }
-        // An arrival can displace a holder from a key's neighborhood.
-        if (!departed.isEmpty() || !arrived.isEmpty()) {
+        // An arrival can displace a holder from a key's neighborhood. Those during formation are handled above.
+        if (!departed.isEmpty() || (!arrived.isEmpty() && context.getNanoTime() >= formationEndNanos)) {
             scheduleWithin(OTHER_COLOR_DELAY);
         }
         previous.getOtherNodes().forEach(index -> {
