@@ -16,6 +16,12 @@ public interface Link {
     /** An idle link is probed this often. */
     Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(10);
 
+    /** The keepalive interval of a link that is not {@linkplain #setMonitored monitored}. */
+    Duration LONG_KEEPALIVE_INTERVAL = Duration.ofSeconds(60);
+
+    /** A link is overdue when nothing arrives for this long after a message or a keepalive was sent. */
+    Duration OVERDUE_DELAY = Duration.ofSeconds(1);
+
     /** A link closes when nothing arrives for this long after a message or a keepalive was sent. */
     Duration SILENCE_TIMEOUT = Duration.ofSeconds(6);
 
@@ -50,6 +56,12 @@ public interface Link {
 
     /** The peer's advertised uplink tells when its messages are complete, and whether its downlink has room for parity. */
     void setRemoteUplink(int bytesPerSecond);
+
+    /**
+     * A new link is monitored. Any other has {@link #LONG_KEEPALIVE_INTERVAL} at this end, unless the node's
+     * {@link OutageDetector} suspects an outage.
+     */
+    void setMonitored(boolean isMonitored);
 
     /** Queues {@code message}. Returns false, and drops it, if the link is closed or the queue of its class is full. */
     boolean send(Message message, TrafficClass trafficClass);

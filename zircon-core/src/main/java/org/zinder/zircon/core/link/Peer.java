@@ -60,6 +60,7 @@ public final class Peer implements Neighbor, Link.Listener {
     private long lastReceivedAtNanos;
     private @Nullable Contact contact;
     private boolean hasRingPosition;
+    private boolean ringNeighbor;
     private boolean duplicate;
     private boolean suspected;
     private boolean closed;
@@ -186,6 +187,14 @@ public final class Peer implements Neighbor, Link.Listener {
         return servedRequestCount;
     }
 
+    /** A ring neighbor's link is held for routing, and monitored. */
+    public void setRingNeighbor(boolean isRingNeighbor) {
+        if (ringNeighbor != isRingNeighbor) {
+            ringNeighbor = isRingNeighbor;
+            addHolds(Interest.ROUTING, isRingNeighbor ? 1 : -1);
+        }
+    }
+
     /** Keeps the link open until the matching {@link #release}. */
     public void hold(Interest interest) {
         addHolds(interest, 1);
@@ -273,6 +282,7 @@ public final class Peer implements Neighbor, Link.Listener {
                 boolean first = status == null;
                 status = received;
                 link.setRemoteUplink(received.uplinkBytesPerSecond());
+                updateMonitoring();
                 contact = null;
                 hasRingPosition = received.reachability() != Reachability.NONE && member.role() != Role.READER;
                 table.handleStatus(this, received, first);
@@ -339,6 +349,7 @@ public final class Peer implements Neighbor, Link.Listener {
     }
 
     void sendStatusIfChanged(PeerStatus current) {
+        updateMonitoring();
         if (!current.equals(sentStatus) && send(current, TrafficClass.CONTROL)) {
             sentStatus = current;
         }
@@ -374,8 +385,21 @@ public final class Peer implements Neighbor, Link.Listener {
         } else {
             privateHoldCount += delta;
         }
+        updateMonitoring();
         if (!closed && getLocalInterest() != before) {
             table.handleInterestChanged(this);
         }
+    }
+
+    /**
+     * The ring and the tunnels need early notice of a crash, and a NAT needs traffic to keep its mapping. A request on
+     * any other link has alternatives. No condition depends on whether the node reads ({@code unlinkable}).
+     */
+    private void updateMonitoring() {
+        link.setMonitored(ringNeighbor
+                || privateHoldCount > 0
+                || table.getReachability() != Reachability.DIRECT
+                || status == null
+                || status.reachability() != Reachability.DIRECT);
     }
 }

@@ -20,7 +20,6 @@ import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
-import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
@@ -268,12 +267,8 @@ final class RingLinks {
         neighbors = List.copyOf(RingSlots.selectNearest(location, ringPeers, Peer::getLocation, Peer::getColor));
         joined &= !neighbors.isEmpty();
 
-        for (Peer peer : neighbors) {
-            if (!previous.contains(peer)) {
-                peer.hold(Interest.ROUTING);
-            }
-        }
-        previous.stream().filter(peer -> !neighbors.contains(peer)).forEach(peer -> peer.release(Interest.ROUTING));
+        neighbors.forEach(peer -> peer.setRingNeighbor(true));
+        previous.stream().filter(peer -> !neighbors.contains(peer)).forEach(peer -> peer.setRingNeighbor(false));
     }
 
     /**

@@ -53,6 +53,7 @@ public final class LinkFixture {
     public final Dialer dialer = new Dialer(host, peers, new Counters(), _ -> {});
 
     final Map<InetSocketAddress, Boolean> isSlowByAddress = new HashMap<>();
+    final Map<InetSocketAddress, Boolean> isMonitoredByAddress = new HashMap<>();
 
     private final Map<InetSocketAddress, Member> membersByAddress = new HashMap<>();
     private final Set<InetSocketAddress> offlineAddresses = new HashSet<>();
@@ -205,6 +206,11 @@ public final class LinkFixture {
         @Override
         public void setRemoteUplink(int bytesPerSecond) {
             isSlowByAddress.put(address, Uplinks.isSlow(bytesPerSecond));
+        }
+
+        @Override
+        public void setMonitored(boolean isMonitored) {
+            isMonitoredByAddress.put(address, isMonitored);
         }
 
         @Override

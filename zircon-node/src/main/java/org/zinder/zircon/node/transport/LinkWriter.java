@@ -52,6 +52,7 @@ final class LinkWriter {
     /** Must be called between messages. */
     void pauseAndSwitchTo(StreamPool newStreams) {
         newStreams.connection.setRemoteUplink(getConnection().getRemoteUplinkBytesPerSecond());
+        newStreams.connection.liveness.setMonitored(getConnection().liveness.isMonitored());
         streams = newStreams;
         resumption = new CompletableFuture<>();
     }

@@ -1,30 +1,33 @@
 package org.zinder.zircon.node.transport;
 
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import org.zinder.zircon.core.host.Link;
 
 /** Decides from one link's traffic when to probe it and when its peer counts as gone. It reads no clock. */
 final class Liveness {
-    /** While an answer is overdue, further probes replace QUIC's exponentially backed-off ones. */
-    private static final long REPROBE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     /** The acceptor waits this much longer, so that the keepalives of both ends do not cross. */
     private static final Duration ACCEPTOR_DELAY = Duration.ofSeconds(1);
 
-    private final long idleNanos;
+    private final long probeDelayNanos;
     private long receiveNanos;
     private long deadlineNanos;
-    private long reprobeNanos;
+    private long overdueNanos;
     private long keepaliveNanos;
     private boolean isAwaitingAnswer;
+    private boolean isMonitored = true;
 
     Liveness(long nowNanos, boolean isDialer) {
-        idleNanos = Link.KEEPALIVE_INTERVAL
-                .plus(isDialer ? Duration.ZERO : ACCEPTOR_DELAY)
-                .toNanos();
+        probeDelayNanos = isDialer ? 0 : ACCEPTOR_DELAY.toNanos();
         keepaliveNanos = nowNanos - Link.SILENCE_TIMEOUT.toNanos();
         receiveNanos = nowNanos;
+    }
+
+    boolean isMonitored() {
+        return isMonitored;
+    }
+
+    void setMonitored(boolean monitored) {
+        isMonitored = monitored;
     }
 
     void recordReceive(long nowNanos) {
@@ -49,14 +52,20 @@ final class Liveness {
     void expectAnswer(long nowNanos, Duration timeout) {
         isAwaitingAnswer = true;
         deadlineNanos = nowNanos + timeout.toNanos();
-        reprobeNanos = nowNanos + REPROBE_NANOS;
+        overdueNanos = nowNanos + Link.OVERDUE_DELAY.toNanos();
     }
 
     boolean isExpired(long nowNanos) {
         return isAwaitingAnswer && nowNanos - deadlineNanos >= 0;
     }
 
-    boolean needsProbe(long nowNanos) {
-        return isAwaitingAnswer ? nowNanos - reprobeNanos >= 0 : nowNanos - receiveNanos >= idleNanos;
+    boolean isOverdue(long nowNanos) {
+        return isAwaitingAnswer && nowNanos - overdueNanos >= 0;
+    }
+
+    /** While an answer is overdue, further probes replace QUIC's exponentially backed-off ones. */
+    boolean needsProbe(long nowNanos, boolean isOutageSuspected) {
+        Duration interval = isMonitored || isOutageSuspected ? Link.KEEPALIVE_INTERVAL : Link.LONG_KEEPALIVE_INTERVAL;
+        return isAwaitingAnswer ? isOverdue(nowNanos) : nowNanos - receiveNanos >= interval.toNanos() + probeDelayNanos;
     }
 }

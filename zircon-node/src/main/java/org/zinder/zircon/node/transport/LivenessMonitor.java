@@ -3,6 +3,7 @@ package org.zinder.zircon.node.transport;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.OutageDetector;
 
 /** Sends the keepalives of all links from one timer, closes silent links, and detects that this process was stopped. */
 final class LivenessMonitor {
@@ -13,13 +14,14 @@ final class LivenessMonitor {
 
     private static final Duration TIMEOUT_AFTER_PAUSE = Duration.ofSeconds(3);
 
-    /** After a pause this long, every peer has closed its end. */
+    /** After a pause this long, the peer of every monitored link has closed its end. */
     private static final Duration FATAL_PAUSE =
             Link.KEEPALIVE_INTERVAL.plus(Link.SILENCE_TIMEOUT).plusSeconds(2);
 
     private static final double LAG_DECAY_PER_SWEEP = 0.8;
 
     private final ConnectionTable connections;
+    private final OutageDetector outageDetector;
     private volatile long sweepNanos;
     private volatile OptionalLong resumeNanos = OptionalLong.empty();
     private long sweepWallMillis;
@@ -27,6 +29,7 @@ final class LivenessMonitor {
 
     LivenessMonitor(ConnectionTable connections, long nowNanos, long wallMillis) {
         this.connections = connections;
+        this.outageDetector = new OutageDetector(nowNanos);
         this.sweepNanos = nowNanos;
         this.sweepWallMillis = wallMillis;
     }
@@ -58,6 +61,9 @@ final class LivenessMonitor {
         long lagNanos = Math.min(gapNanos - SWEEP_INTERVAL.toNanos(), SWEEP_INTERVAL.toNanos());
         long decayedLagNanos = (long) (eventLoopLagNanos * LAG_DECAY_PER_SWEEP);
         eventLoopLagNanos = Math.max(lagNanos, decayedLagNanos);
+
+        boolean isOutageSuspected = outageDetector.isOutageSuspected(nowNanos);
+        int overdueLinkCount = 0;
         for (Connection connection : connections.getConnections()) {
             if (!connection.isOpen()) {
                 continue;
@@ -70,10 +76,12 @@ final class LivenessMonitor {
                 connection.sendKeepalive();
             } else if (liveness.isExpired(nowNanos)) {
                 connection.close("the peer stopped responding");
-            } else if (liveness.needsProbe(nowNanos)) {
+            } else if (liveness.needsProbe(nowNanos, isOutageSuspected)) {
+                overdueLinkCount += liveness.isOverdue(nowNanos) ? 1 : 0;
                 connection.sendKeepalive();
             }
             connection.refreshRoundTrip();
         }
+        outageDetector.setOverdueLinkCount(overdueLinkCount, nowNanos);
     }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.node.identity.Credentials;
 
 /** The TLS and QUIC parameters of a link. */
@@ -33,7 +34,7 @@ final class QuicCodecs {
     private static final int MAX_PATHS = 4;
 
     /** A fallback only: {@link LivenessMonitor} closes a silent link sooner. */
-    private static final int IDLE_TIMEOUT_SECONDS = 30;
+    private static final long IDLE_TIMEOUT_SECONDS = 2 * Link.LONG_KEEPALIVE_INTERVAL.toSeconds();
 
     private QuicCodecs() {}
 

@@ -90,6 +90,11 @@ final class QuicLink implements Link {
     }
 
     @Override
+    public void setMonitored(boolean isMonitored) {
+        getConnection().liveness.setMonitored(isMonitored);
+    }
+
+    @Override
     public boolean send(Message message, TrafficClass trafficClass) {
         int sizeBytes = MessageCodec.getEncodedSize(message);
         return getConnection().isOpen()

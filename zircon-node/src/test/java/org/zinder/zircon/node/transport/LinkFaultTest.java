@@ -74,6 +74,35 @@ class LinkFaultTest {
     }
 
     @Test
+    void unmonitoredLinkIsProbedEarlyOnlyAfterTwoLinksAreOverdue() throws Exception {
+        Node node = network.startNode();
+        LinkEnd idle = network.connect(node, network.startNode());
+        Connection first = network.connect(node, network.startNode()).getConnection();
+        Connection second = network.connect(node, network.startNode()).getConnection();
+        ConnectionTable links = new ConnectionTable();
+        List.of(idle.getConnection(), first, second).forEach(links::add);
+        network.run(() -> {
+            long sendNanos = System.nanoTime() + Link.KEEPALIVE_INTERVAL.toNanos();
+            long sweepNanos = sendNanos + Link.OVERDUE_DELAY.toNanos();
+            LivenessMonitor monitor = new LivenessMonitor(links, sweepNanos, 0);
+            Liveness idleLiveness = idle.getConnection().liveness;
+            links.getConnections().forEach(Connection::recordDatagram);
+            idle.link.setMonitored(false);
+            first.liveness.setMonitored(false);
+            second.liveness.setMonitored(false);
+
+            for (Connection overdue : List.of(first, second)) {
+                overdue.liveness.recordSend(sendNanos);
+                monitor.sweep(sweepNanos, 0);
+                monitor.sweep(sweepNanos, 0);
+                assertThat(idleLiveness.isExpired(sweepNanos))
+                        .as("a keepalive was sent on the idle link")
+                        .isEqualTo(overdue.equals(second));
+            }
+        });
+    }
+
+    @Test
     void excessOfIncompleteMessagesClosesOnlyTheLinkThatHoldsMost() throws Exception {
         Node node = network.startNode();
         Connection flooded = network.connect(node, network.startNode()).getConnection();

@@ -13,8 +13,8 @@ class LivenessTest {
 
     @Test
     void idleLinkIsProbedAndDoesNotExpire() {
-        assertThat(liveness.needsProbe(KEEPALIVE_NANOS - 1)).isFalse();
-        assertThat(liveness.needsProbe(KEEPALIVE_NANOS)).isTrue();
+        assertThat(liveness.needsProbe(KEEPALIVE_NANOS - 1, false)).isFalse();
+        assertThat(liveness.needsProbe(KEEPALIVE_NANOS, false)).isTrue();
         assertThat(liveness.isExpired(10 * KEEPALIVE_NANOS)).isFalse();
     }
 
@@ -36,9 +36,20 @@ class LivenessTest {
     @Test
     void acceptorProbesOnlyIfTheDialersKeepaliveIsOverdue() {
         Liveness acceptor = new Liveness(0, false);
-        assertThat(acceptor.needsProbe(Link.KEEPALIVE_INTERVAL.plusMillis(900).toNanos()))
+        assertThat(acceptor.needsProbe(Link.KEEPALIVE_INTERVAL.plusMillis(900).toNanos(), false))
                 .isFalse();
-        assertThat(acceptor.needsProbe(Link.KEEPALIVE_INTERVAL.plusSeconds(1).toNanos()))
+        assertThat(acceptor.needsProbe(Link.KEEPALIVE_INTERVAL.plusSeconds(1).toNanos(), false))
                 .isTrue();
+    }
+
+    @Test
+    void unmonitoredLinkHasTheLongIntervalUnlessAnOutageIsSuspected() {
+        long longIntervalNanos = Link.LONG_KEEPALIVE_INTERVAL.toNanos();
+        liveness.setMonitored(false);
+
+        assertThat(liveness.needsProbe(longIntervalNanos - 1, false)).isFalse();
+        assertThat(liveness.needsProbe(longIntervalNanos, false)).isTrue();
+        assertThat(liveness.needsProbe(KEEPALIVE_NANOS - 1, true)).isFalse();
+        assertThat(liveness.needsProbe(KEEPALIVE_NANOS, true)).isTrue();
     }
 }

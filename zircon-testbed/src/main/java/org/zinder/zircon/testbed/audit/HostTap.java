@@ -155,6 +155,11 @@ public final class HostTap {
         }
 
         @Override
+        public void setMonitored(boolean isMonitored) {
+            delegate.setMonitored(isMonitored);
+        }
+
+        @Override
         public void close() {
             openLinks.remove(this);
             delegate.close();

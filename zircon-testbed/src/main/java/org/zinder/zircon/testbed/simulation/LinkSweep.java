@@ -1,14 +1,13 @@
 package org.zinder.zircon.testbed.simulation;
 
 import java.util.concurrent.TimeUnit;
-import org.zinder.zircon.core.host.Link;
 
 /**
  * The real transport's periodic pass over its links, for a node on a {@link SharedCore}. It charges the keepalives, and
  * measures the event loop's lag by its own lateness.
  */
 final class LinkSweep {
-    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final double LAG_DECAY_PER_SWEEP = 0.8;
 
     /** A real message waits in the kernel and again in the event loop. A timer shows only the second wait. */
@@ -16,9 +15,6 @@ final class LinkSweep {
 
     /** The cost of an idle link end in each keepalive interval, in packets. */
     private static final double PACKETS_PER_KEEPALIVE = 5.5;
-
-    private static final double PACKETS_PER_LINK =
-            PACKETS_PER_KEEPALIVE * INTERVAL_NANOS / Link.KEEPALIVE_INTERVAL.toNanos();
 
     private final NodeProcess process;
     private final SharedCore core;
@@ -44,7 +40,11 @@ final class LinkSweep {
     private void sweep() {
         long latenessNanos = Math.min((process.getNanoTime() - dueNanos) / QUEUES_PER_MESSAGE, INTERVAL_NANOS);
         lagNanos = Math.max(latenessNanos, (long) (lagNanos * LAG_DECAY_PER_SWEEP));
-        core.addKeepalives(PACKETS_PER_LINK * process.transport.getOpenLinks().size());
+        double keepaliveCount = 0;
+        for (SimulatedLink link : process.transport.getOpenLinks()) {
+            keepaliveCount += (double) INTERVAL_NANOS / link.getKeepaliveIntervalNanos();
+        }
+        core.addKeepalives(PACKETS_PER_KEEPALIVE * keepaliveCount);
         scheduleSweep(INTERVAL_NANOS);
     }
 }

@@ -36,7 +36,11 @@ final class SimulatedLink implements Link {
     private static final long ROUND_TRIP_BIAS_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
 
     private static final long KEEPALIVE_NANOS = KEEPALIVE_INTERVAL.toNanos();
+    private static final long LONG_KEEPALIVE_NANOS = LONG_KEEPALIVE_INTERVAL.toNanos();
     private static final long SILENCE_NANOS = SILENCE_TIMEOUT.toNanos();
+
+    /** The real transport counts an overdue link in one sweep, and reacts in the next. */
+    private static final long OVERDUE_NANOS = OVERDUE_DELAY.toNanos() + LinkSweep.INTERVAL_NANOS;
 
     final NodeProcess process;
     final SimulatedNode remoteNode;
@@ -55,6 +59,7 @@ final class SimulatedLink implements Link {
 
     private @Nullable Listener listener;
     private boolean closed;
+    private boolean monitored = true;
     private long lastSendNanos;
     private long lastControlArrivalNanos;
 
@@ -115,6 +120,12 @@ final class SimulatedLink implements Link {
     }
 
     @Override
+    public void setMonitored(boolean isMonitored) {
+        monitored = isMonitored;
+        rescheduleKeepalive();
+    }
+
+    @Override
     public long getQueueDelayNanos(long flowId) {
         return process.uplink.scheduler.getQueueDelayNanos(this, flowId);
     }
@@ -140,8 +151,8 @@ final class SimulatedLink implements Link {
             return false;
         }
         lastSendNanos = process.getNanoTime();
-        if (outage != null && lastSendNanos + SILENCE_NANOS < outage.closeNanos()) {
-            scheduleSilenceTimeout(lastSendNanos + SILENCE_NANOS);
+        if (outage != null) {
+            outage.advanceProbe(lastSendNanos);
         }
         int sizeBytes = MessageCodec.getEncodedSize(message);
         Delivery delivery = new Delivery(remoteEnd, message, trafficClass, sizeBytes);
@@ -259,7 +270,7 @@ final class SimulatedLink implements Link {
             releaseHeldDeliveries();
         }
         if (blocked || remoteEnd.closed || !remoteEnd.process.isRunning()) {
-            startOutage();
+            startOutage(getExchangeIntervalNanos());
         } else {
             endOutage();
         }
@@ -267,14 +278,34 @@ final class SimulatedLink implements Link {
 
     /** Notes that nothing arrives any more. */
     void startOutage() {
+        startOutage(getKeepaliveIntervalNanos());
+    }
+
+    /** Applies a shortened keepalive interval to an outage in progress. */
+    void rescheduleKeepalive() {
+        if (outage != null) {
+            outage.advanceProbe(Math.max(process.getNanoTime(), outage.receiveNanos + getKeepaliveIntervalNanos()));
+        }
+    }
+
+    long getKeepaliveIntervalNanos() {
+        return monitored || process.transport.isOutageSuspected() ? KEEPALIVE_NANOS : LONG_KEEPALIVE_NANOS;
+    }
+
+    /** The end with the shorter interval sends the keepalives. Call it between windows only. */
+    private long getExchangeIntervalNanos() {
+        return remoteEnd.monitored ? KEEPALIVE_NANOS : getKeepaliveIntervalNanos();
+    }
+
+    private void startOutage(long exchangeIntervalNanos) {
         if (outage != null || closed) {
             return;
         }
         long nowNanos = process.getNanoTime();
-        long idleNanos = (nowNanos - lastSendNanos) % KEEPALIVE_NANOS;
+        long idleNanos = (nowNanos - lastSendNanos) % exchangeIntervalNanos;
         boolean awaitsAcknowledgement = idleNanos < roundTripNanos / 2;
-        long probeNanos = nowNanos - idleNanos + (awaitsAcknowledgement ? 0 : KEEPALIVE_NANOS);
-        scheduleSilenceTimeout(probeNanos + SILENCE_NANOS);
+        outage = new Outage(nowNanos - idleNanos);
+        outage.advanceProbe(outage.receiveNanos + (awaitsAcknowledgement ? 0 : getKeepaliveIntervalNanos()));
     }
 
     /** Closes this end, and tells the remote end and the listener. */
@@ -333,14 +364,9 @@ final class SimulatedLink implements Link {
         }
     }
 
-    private void scheduleSilenceTimeout(long closeNanos) {
-        endOutage();
-        outage = new Outage(closeNanos, process.schedule(closeNanos - process.getNanoTime(), this::fail));
-    }
-
     private void endOutage() {
         if (outage != null) {
-            outage.timer().cancel();
+            outage.cancelTimer();
             outage = null;
         }
     }
@@ -355,7 +381,43 @@ final class SimulatedLink implements Link {
         process.transport.removeLink(this);
     }
 
-    private record Outage(long closeNanos, Cancellable timer) {}
+    /** A period in which nothing arrives. The first unanswered send makes the link overdue, and then closes it. */
+    private final class Outage {
+        final long receiveNanos;
+        private long probeNanos = Long.MAX_VALUE;
+        private Cancellable timer = () -> {};
+        private boolean overdue;
+
+        Outage(long receiveNanos) {
+            this.receiveNanos = receiveNanos;
+        }
+
+        void advanceProbe(long sendNanos) {
+            if (sendNanos < probeNanos) {
+                cancelTimer();
+                probeNanos = sendNanos;
+                scheduleAfterProbe(OVERDUE_NANOS, this::markOverdue);
+            }
+        }
+
+        void cancelTimer() {
+            timer.cancel();
+            if (overdue) {
+                overdue = false;
+                process.transport.addOverdueLinks(-1);
+            }
+        }
+
+        private void markOverdue() {
+            overdue = true;
+            scheduleAfterProbe(SILENCE_NANOS, SimulatedLink.this::fail);
+            process.transport.addOverdueLinks(1);
+        }
+
+        private void scheduleAfterProbe(long delayNanos, Runnable task) {
+            timer = process.schedule(Math.max(0, probeNanos + delayNanos - process.getNanoTime()), task);
+        }
+    }
 
     private static final class CloseNotice extends ProcessEvent {
         private final SimulatedLink link;

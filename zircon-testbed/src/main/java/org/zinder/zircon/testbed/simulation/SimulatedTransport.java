@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.OutageDetector;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.HandshakeLimiter;
 import org.zinder.zircon.testbed.impairment.NatKind;
@@ -19,6 +20,7 @@ final class SimulatedTransport implements Transport {
     private final @Nullable LinkSweep sweep;
     private final List<SimulatedLink> openLinks = new ArrayList<>();
     private final HandshakeLimiter handshakeLimiter;
+    private final OutageDetector outageDetector;
     private final double downlinkNanosPerByte;
 
     /** When the NAT stops admitting each node that was dialed or punched toward, by node index. */
@@ -26,11 +28,13 @@ final class SimulatedTransport implements Transport {
 
     private @Nullable Consumer<Link> acceptor;
     private long downlinkBusyUntilNanos;
+    private int overdueLinkCount;
 
     SimulatedTransport(NodeProcess process) {
         this.process = process;
         this.sweep = process.core == null ? null : new LinkSweep(process, process.core);
         this.handshakeLimiter = new HandshakeLimiter(process.getNanoTime());
+        this.outageDetector = new OutageDetector(process.getNanoTime());
         this.downlinkNanosPerByte = 1e9 / process.node.getConditions().downlinkBytesPerSecond();
     }
 
@@ -111,6 +115,19 @@ final class SimulatedTransport implements Transport {
 
     List<SimulatedLink> getOpenLinks() {
         return openLinks;
+    }
+
+    boolean isOutageSuspected() {
+        return outageDetector.isOutageSuspected(process.getNanoTime());
+    }
+
+    void addOverdueLinks(int delta) {
+        boolean wasOutageSuspected = isOutageSuspected();
+        overdueLinkCount += delta;
+        outageDetector.setOverdueLinkCount(overdueLinkCount, process.getNanoTime());
+        if (!wasOutageSuspected && isOutageSuspected()) {
+            openLinks.forEach(SimulatedLink::rescheduleKeepalive);
+        }
     }
 
     /** Drops the references into the protocol of a crashed process, so that remote ends do not keep it in memory. */

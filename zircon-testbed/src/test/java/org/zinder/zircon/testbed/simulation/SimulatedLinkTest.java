@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Scheduler;
@@ -126,6 +128,40 @@ class SimulatedLinkTest {
                 .isFalse();
         assertThat(network.runUntil(() -> observer.closed, Duration.ofSeconds(2)))
                 .isTrue();
+    }
+
+    @Test
+    void unmonitoredLinkToCrashedNodeClosesAfterTheLongInterval() {
+        Endpoint hub = createEndpoint(0, NatKind.NONE);
+        Endpoint crashing = createEndpoint(0, NatKind.NONE);
+        hub.connect(crashing);
+        hub.link.setMonitored(false);
+        network.runFor(Duration.ofSeconds(1));
+
+        crashing.node.crash();
+
+        assertThat(network.runUntil(() -> hub.closed, Link.LONG_KEEPALIVE_INTERVAL))
+                .isFalse();
+        assertThat(network.runUntil(() -> hub.closed, Link.SILENCE_TIMEOUT)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void twoOverdueLinksTriggerTheProbeOfAnUnmonitoredLink(int overdueLinkCount, boolean isClosureExpected) {
+        Endpoint hub = createEndpoint(0, NatKind.NONE);
+        List<SimulatedLink> links = new ArrayList<>();
+        for (int index = 0; index <= overdueLinkCount; index++) {
+            hub.connect(createEndpoint(0, NatKind.NONE));
+            hub.link.setMonitored(false);
+            links.add((SimulatedLink) hub.link);
+        }
+        network.runFor(Duration.ofSeconds(1));
+
+        links.forEach(link -> link.remoteNode.crash());
+        SimulatedLink idleLink = links.removeLast();
+        links.forEach(link -> link.send(CHUNK_MESSAGE, TrafficClass.FETCH));
+
+        assertThat(network.runUntil(idleLink::isClosed, LONGEST_DETECTION)).isEqualTo(isClosureExpected);
     }
 
     @Test
