@@ -94,7 +94,7 @@ final class BenchCommand implements Callable<Integer> {
             histories.add(
                     bench.readBack(histories, List.of(), new DurationConverter().convert(DEFAULT_RETRY_DURATION)));
         }
-        return printReport(BenchReport.read(histories, null), reportOptions);
+        return printReport(BenchReport.readHost(histories), reportOptions);
     }
 
     @Command(
@@ -110,7 +110,7 @@ final class BenchCommand implements Callable<Integer> {
         Corpus.read(bench.cluster().getDirectory())
                 .listHotFiles()
                 .forEach(file -> spec.commandLine().getOut().println(file.link()));
-        return getExitCode(BenchReport.read(List.of(history), null));
+        return getExitCode(BenchReport.readHost(List.of(history)));
     }
 
     @Command(
@@ -120,7 +120,7 @@ final class BenchCommand implements Callable<Integer> {
             description = "Run on the content of the last preload, and report this host's share.")
     int runWorkload(@Mixin BenchOptions step, @Mixin WorkloadOptions workload, @Mixin ReportOptions report)
             throws IOException, InterruptedException {
-        return printReport(BenchReport.read(List.of(step.createBench().run(workload.createWorkload())), null), report);
+        return printReport(BenchReport.readHost(List.of(step.createBench().run(workload.createWorkload()))), report);
     }
 
     @Command(name = "read-back", description = "Read everything that the histories record as acknowledged.")
@@ -146,7 +146,7 @@ final class BenchCommand implements Callable<Integer> {
         Bench bench = step.createBench();
         Path history = bench.readBack(
                 List.of(bench.historyDirectory()), Objects.requireNonNullElse(hostIndexes, List.of()), retryDuration);
-        return printReport(BenchReport.read(List.of(history), null), report);
+        return printReport(BenchReport.readHost(List.of(history)), report);
     }
 
     @Command(name = "report", description = "Merge the histories of any steps and hosts into one checked report.")

@@ -32,14 +32,31 @@ class FullScaleScriptTest {
     void scheduleCutsOffOneFifthAndPowersOffAnother() throws Exception {
         assertThat(runScript("schedule PLAN 1000", 0)).isEqualTo("""
                 1000 join 2000 nodes on 10 hosts
-                1190 preload
-                1495 peak
-                1615 crowd
-                1755 FAULT cut-off g h
-                1825 FAULT heal
-                1905 FAULT power-loss i j
-                1985 read-back
+                1230 preload
+                1427 peak
+                1547 crowd
+                1687 FAULT cut-off g h
+                1757 FAULT heal
+                1837 FAULT power-loss i j
+                1917 read-back
+                1997 end
                 """);
+    }
+
+    @Test
+    void stepOfZeroSecondsIsOmitted() throws Exception {
+        Files.writeString(
+                plan.resolve("parameters"), "200 60 1\npartition-seconds 0\ncrash-seconds 0\nread-back-seconds 0\n");
+
+        assertThat(runScript("schedule PLAN 1000", 0)).endsWith("1349 peak\n1409 crowd\n1549 end\n");
+    }
+
+    @Test
+    void samplesAreColumnsWithZeroForAnAbsentValue() throws Exception {
+        Files.writeString(plan.resolve("start"), "1000\n");
+        Files.writeString(plan.resolve("samples.txt"), "time=1010 links=1\ntime=1020 dials=7\ntime=1030 tunnels=2\n");
+
+        assertThat(runScript("samples PLAN 2", 0)).isEqualToNormalizingWhitespace("(second) 20 30 dials 7 0 tunnels 0 2");
     }
 
     @ParameterizedTest
@@ -50,6 +67,11 @@ class FullScaleScriptTest {
             run PLAN 0 10 PLAN/c PLAN/r       | HOST_INDEX must be below 10
             prepare PLAN/new 200 120 a b      | multiple of 5
             prepare PLAN/new 200 30 a b c d e | at least 60
+            prepare --speed 1                 | unknown option --speed
+            prepare --crowd-rate              | --crowd-rate must be a non-negative integer
+            prepare --crowd-rate 0            | must be positive
+            prepare --crash-seconds 15        | multiple of 10
+            samples PLAN                      | holds no samples.txt
             """)
     void badInputGivesOneLine(String commandLine, String expectedText) throws Exception {
         assertThat(runScript(commandLine, 1)).hasLineCount(1).contains(expectedText);

@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
@@ -41,6 +40,7 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
 
     private static final int MAX_PRELOAD_CHUNK_CONCURRENCY = 256;
     private static final int MAX_PRELOAD_FILE_CONCURRENCY = 32;
+    private static final int MIN_ASSUMED_NODE_COUNT = 16;
     private static final int NODES_PER_CONCURRENT_FILE = 4;
     private static final Duration PRELOAD_RETRY_DURATION = Duration.ofMinutes(5);
 
@@ -61,22 +61,28 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
         long totalBytes = Stream.concat(chunks.stream(), files.stream())
                 .mapToLong(Item::sizeBytes)
                 .sum();
-        return runStep("preload", plan, (executor, history) -> {
+        return runStep(HistoryEntry.Header.PRELOAD_STEP, plan, (executor, history) -> {
             progress.accept("preloading " + chunks.size() + " chunks and " + files.size() + " files, "
                     + Units.formatBytes(totalBytes) + " before replication");
             List<Item> saved = Collections.synchronizedList(new ArrayList<>());
             ProgressCounter counter = new ProgressCounter("preloaded", totalBytes, progress);
-            try {
-                forEachItem(executor, chunks, files, (item, isFile) -> {
-                    saved.add(insertItem(executor, item, isFile));
-                    counter.add(item.sizeBytes());
-                });
-            } finally {
-                history.append(new HistoryEntry.Saved(sortItems(saved)));
+            TransferPacer pacer = new TransferPacer(bulkBytesPerSecond, System.nanoTime());
+            ItemAction insert = (item, isFile) -> {
+                pacer.waitForSlot(item.sizeBytes());
+                saved.add(insertItem(executor, item, isFile));
+                counter.add(item.sizeBytes());
+            };
+            if (plan.hostCount() == 1) {
+                forEachItem(executor, chunks, files, insert);
+            } else {
+                // Other hosts read these chunks without waiting for this host, so they precede the files.
+                forEachItem(executor, chunks, List.of(), insert);
+                forEachItem(executor, List.of(), files, insert);
             }
             counter.printSummary();
-            List<Item> published = sortItems(saved).stream()
+            List<Item> published = saved.stream()
                     .filter(item -> item.link() != null)
+                    .sorted(Comparator.comparingLong(Item::series).thenComparingInt(Item::index))
                     .toList();
             Corpus corpus = new Corpus(Corpus.VERSION, plan, published, Map.of(), 0);
             cluster.getDirectory().runLocked(() -> storeCorpus(corpus));
@@ -129,35 +135,47 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
         }
         otherHostIndexes.forEach(hostIndex -> items.addAll(corpus.plan().listChunks(hostIndex)));
         progress.accept("reading back " + items.size() + " items");
-        return runStep("read-back", corpus.plan(), (executor, history) -> {
+        return runStep(HistoryEntry.Header.READ_BACK_STEP, corpus.plan(), (executor, history) -> {
             Map<RequestKind, Integer> itemCounts = new EnumMap<>(RequestKind.class);
             Stream.of(RequestKind.values())
                     .filter(RequestKind::isCold)
                     .forEach(kind -> itemCounts.put(kind, corpus.countItems(kind)));
             markReads(itemCounts);
-            history.append(readItems(executor, items, retryDuration));
+            readItems(executor, history, items, retryDuration);
             markReads(Map.of());
         });
     }
 
-    private HistoryEntry.ReadBack readItems(RequestExecutor executor, Set<Item> items, Duration retryDuration)
+    private void readItems(RequestExecutor executor, HistoryFile history, Set<Item> items, Duration retryDuration)
             throws IOException, InterruptedException {
-        List<Item> verified = Collections.synchronizedList(new ArrayList<>());
-        List<Item> lost = Collections.synchronizedList(new ArrayList<>());
+        TransferPacer pacer = new TransferPacer(bulkBytesPerSecond, System.nanoTime());
+        // Retries have a rate limit of their own, so they do not queue behind the first attempts of all other items.
+        TransferPacer retryPacer = new TransferPacer(bulkBytesPerSecond, System.nanoTime());
         ProgressCounter counter = new ProgressCounter(
                 "read back", items.stream().mapToLong(Item::sizeBytes).sum(), progress);
         forEachItem(
                 executor,
                 items.stream().filter(item -> item.link() == null).toList(),
-                items.stream().filter(item -> item.link() != null).toList(),
+                items.stream()
+                        .filter(item -> item.link() != null)
+                        .sorted(Comparator.comparingLong(Item::sizeBytes).reversed())
+                        .toList(),
                 (item, _) -> {
-                    boolean found = executeWithRetries(executor, Request.createRead(item), retryDuration)
-                            .isPresent();
-                    (found ? verified : lost).add(item);
+                    Request request = Request.createRead(item);
+                    pacer.waitForSlot(item.sizeBytes());
+                    Deadline deadline = Deadline.createAfter(retryDuration);
+                    boolean found = executor.execute(request).outcome() == Outcome.OK
+                            || deadline.waitUntil(() -> {
+                                retryPacer.waitForSlot(item.sizeBytes());
+                                return executor.execute(request).outcome() == Outcome.OK;
+                            });
+                    history.append(found
+                            ? new HistoryEntry.ReadBack(List.of(item), List.of())
+                            : new HistoryEntry.ReadBack(List.of(), List.of(item)));
+                    history.sync();
                     counter.add(item.sizeBytes());
                 });
         counter.printSummary();
-        return new HistoryEntry.ReadBack(sortItems(verified), sortItems(lost));
     }
 
     /** Path caches are in memory, so the corpus is unread again once every node has restarted since the last read. */
@@ -226,48 +244,34 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
     }
 
     /** Processes chunks and files at once, with a concurrency that grows with the number of nodes. */
-    private void forEachItem(RequestExecutor executor, List<Item> chunks, List<Item> files, ItemAction action)
+    private static void forEachItem(RequestExecutor executor, List<Item> chunks, List<Item> files, ItemAction action)
             throws IOException, InterruptedException {
-        int nodeCount = executor.getPool().getSize();
+        // The pool of a host whose nodes are still joining grows during the step.
+        int nodeCount = Math.max(executor.getPool().getSize(), MIN_ASSUMED_NODE_COUNT);
         int chunkConcurrency = Math.min(2 * nodeCount, MAX_PRELOAD_CHUNK_CONCURRENCY);
         int fileConcurrency = Math.clamp(nodeCount / NODES_PER_CONCURRENT_FILE, 1, MAX_PRELOAD_FILE_CONCURRENCY);
-        TransferPacer pacer = new TransferPacer(bulkBytesPerSecond, System.nanoTime());
         Parallel.forEach(
                 List.of(false, true),
                 2,
-                isFile ->
-                        Parallel.forEach(isFile ? files : chunks, isFile ? fileConcurrency : chunkConcurrency, item -> {
-                            Thread.sleep(pacer.reserveSlot(item.sizeBytes(), System.nanoTime()));
-                            action.run(item, isFile);
-                        }));
+                isFile -> Parallel.forEach(
+                        isFile ? files : chunks, isFile ? fileConcurrency : chunkConcurrency, item -> action.run(item, isFile)));
     }
 
+    /** Each attempt goes to a random node. */
     private static Item insertItem(RequestExecutor executor, Item item, boolean isFile)
             throws IOException, InterruptedException {
         Request request = new Request(
                 Duration.ZERO, isFile ? RequestKind.DOCUMENT_INSERT : RequestKind.CHUNK_INSERT, item, 0, false);
-        return executeWithRetries(executor, request, PRELOAD_RETRY_DURATION)
-                .orElseThrow(() -> new IOException("the network refused an insert for "
-                        + PRELOAD_RETRY_DURATION.toMinutes() + " minutes; the nodes' --storage may be too small, or"
-                        + " the hosts may need a lower --bulk-rate"));
-    }
-
-    /** Each attempt goes to a random node. */
-    private static Optional<Item> executeWithRetries(RequestExecutor executor, Request request, Duration retryDuration)
-            throws IOException, InterruptedException {
-        AtomicReference<Item> item = new AtomicReference<>();
-        boolean succeeded = Deadline.createAfter(retryDuration).waitUntil(() -> {
+        AtomicReference<Item> saved = new AtomicReference<>();
+        boolean succeeded = Deadline.createAfter(PRELOAD_RETRY_DURATION).waitUntil(() -> {
             RequestExecutor.Result result = executor.execute(request);
-            item.set(result.item());
+            saved.set(result.item());
             return result.outcome() == Outcome.OK;
         });
-        return succeeded ? Optional.ofNullable(item.get()) : Optional.empty();
-    }
-
-    /** Sorted items compress well. */
-    private static List<Item> sortItems(List<Item> items) {
-        return List.copyOf(items).stream()
-                .sorted(Comparator.comparingLong(Item::series).thenComparingInt(Item::index))
-                .toList();
+        if (!succeeded) {
+            throw new IOException("the network refused an insert for " + PRELOAD_RETRY_DURATION.toMinutes()
+                    + " minutes; the nodes' --storage may be too small, or the hosts may need a lower --bulk-rate");
+        }
+        return Objects.requireNonNull(saved.get());
     }
 }

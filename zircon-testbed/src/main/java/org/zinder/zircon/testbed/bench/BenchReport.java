@@ -10,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * The merged and checked result of any number of histories. Times count from the earliest measured request.
  *
- * @param passed whether there was no wrong byte, no false not-found and no lost item
+ * @param passed whether there was no wrong byte, no false or unmatched not-found, no lost item and no missing preload
  * @param warnings what limits the meaning of the figures
  */
 public record BenchReport(
@@ -32,16 +32,27 @@ public record BenchReport(
     /**
      * An item is a chunk or a file.
      *
+     * @param earlyNotFoundCount correct answers: the fetch began before the insert was acknowledged
+     * @param unmatchedNotFoundCount answers that cannot be checked, because no history acknowledges the item
      * @param lostCount items that a read-back could not fetch
      * @param unverifiedCount acknowledged items that no read-back has tried
+     * @param hostsWithoutPreload the hosts whose preload history is missing, so that no count includes their items
      */
     public record Integrity(
             long wrongBytesCount,
             long falseNotFoundCount,
+            long earlyNotFoundCount,
+            long unmatchedNotFoundCount,
             int acknowledgedCount,
             int verifiedCount,
             int lostCount,
-            int unverifiedCount) {}
+            int unverifiedCount,
+            List<Integer> hostsWithoutPreload) {
+        boolean hasFailure() {
+            return wrongBytesCount + falseNotFoundCount + unmatchedNotFoundCount + lostCount > 0
+                    || !hostsWithoutPreload.isEmpty();
+        }
+    }
 
     /** A null percentile is infinite: it falls on a request that was refused or failed. */
     public record Latencies(
@@ -91,11 +102,20 @@ public record BenchReport(
         if (files.isEmpty()) {
             throw new IllegalArgumentException("no history file (*" + HistoryFile.SUFFIX + ") is in " + paths);
         }
+        return mergeHistories(files).buildReport(interval, true);
+    }
+
+    /** Reports the history {@code files} of some steps of one host, and requires no others. */
+    public static BenchReport readHost(List<Path> files) throws IOException {
+        return mergeHistories(files).buildReport(null, false);
+    }
+
+    private static ReportBuilder mergeHistories(List<Path> files) throws IOException {
         ReportBuilder builder = new ReportBuilder();
         for (Path file : files) {
             builder.addHistory(HistoryFile.readEntries(file));
         }
-        return builder.buildReport(interval);
+        return builder;
     }
 
     public String formatJson() {

@@ -11,6 +11,7 @@ import org.zinder.zircon.testbed.load.RequestKind;
 @JsonSubTypes({
     @JsonSubTypes.Type(HistoryEntry.Header.class),
     @JsonSubTypes.Type(HistoryEntry.Requests.class),
+    @JsonSubTypes.Type(HistoryEntry.InFlightAtCrash.class),
     @JsonSubTypes.Type(HistoryEntry.Saved.class),
     @JsonSubTypes.Type(HistoryEntry.ReadBack.class),
     @JsonSubTypes.Type(HistoryEntry.Violation.class),
@@ -38,7 +39,10 @@ sealed interface HistoryEntry {
             int nodeCount,
             int processCount,
             long pathCacheBytes)
-            implements HistoryEntry {}
+            implements HistoryEntry {
+        static final String PRELOAD_STEP = "preload";
+        static final String READ_BACK_STEP = "read-back";
+    }
 
     /** The requests that share these values. Sorted latencies compress to about one byte each. */
     record Requests(Group group, List<Integer> latenciesMillis) implements HistoryEntry {}
@@ -46,14 +50,22 @@ sealed interface HistoryEntry {
     /** {@code windowEpochMillis} is the start of the 10 s window in which the requests were scheduled. */
     record Group(String phase, long windowEpochMillis, RequestKind kind, boolean reread, Outcome outcome) {}
 
-    /** Items whose insert was acknowledged. */
-    record Saved(List<Item> items) implements HistoryEntry {}
+    /** Repeats {@code requests} that began before the crash and ended after it. */
+    record InFlightAtCrash(Requests requests) implements HistoryEntry {}
+
+    /** Items whose insert was acknowledged at {@code epochMillis}, which older histories lack. */
+    record Saved(List<Item> items, @Nullable Long epochMillis) implements HistoryEntry {}
 
     /** The result of the final read of acknowledged items, with retries. */
     record ReadBack(List<Item> verified, List<Item> lost) implements HistoryEntry {}
 
-    /** Wrong bytes or a false not-found, in any step. */
-    record Violation(long epochMillis, Outcome outcome, Item item, int nodeIndex) implements HistoryEntry {}
+    /**
+     * Wrong bytes or a not-found, in any step.
+     *
+     * @param startEpochMillis when the fetch began; older histories lack it
+     */
+    record Violation(long epochMillis, Outcome outcome, Item item, int nodeIndex, @Nullable Long startEpochMillis)
+            implements HistoryEntry {}
 
     /** A fault that the run injected. */
     record Event(long epochMillis, String description) implements HistoryEntry {}

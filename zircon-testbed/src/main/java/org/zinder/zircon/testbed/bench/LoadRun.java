@@ -46,6 +46,7 @@ final class LoadRun {
     private final LongAdder fetchedChunkCount = new LongAdder();
     private final CountDownLatch requestsEnded = new CountDownLatch(1);
     private final Map<Group, List<Integer>> latenciesMillis = new HashMap<>();
+    private final List<HistoryEntry.Requests> inFlightAtCrash = new ArrayList<>();
 
     private interface Task {
         void run() throws IOException, InterruptedException;
@@ -135,14 +136,7 @@ final class LoadRun {
                     result.firstMegabyteNanos().isPresent() ? Outcome.OK : result.outcome(),
                     result.firstMegabyteNanos().orElseGet(System::nanoTime));
         }
-        if (result.outcome() != Outcome.OK) {
-            return;
-        }
-        if (request.kind().isWrite()) {
-            // The last acknowledgements before a power loss are the ones that a read-back must check.
-            history.append(new HistoryEntry.Saved(List.of(result.item())));
-            history.sync();
-        } else if (!request.startOffset().isNegative()) {
+        if (result.outcome() == Outcome.OK && !request.kind().isWrite() && !request.startOffset().isNegative()) {
             fetchedChunkCount.add(Math.ceilDiv(request.getLengthBytes(), Chunk.SIZE_BYTES));
         }
     }
@@ -156,7 +150,11 @@ final class LoadRun {
                 request.reread(),
                 outcome);
         long latencyMillis = Math.ceilDiv(endNanos - startNanos - offsetNanos, TimeUnit.MILLISECONDS.toNanos(1));
-        latenciesMillis.computeIfAbsent(group, _ -> new ArrayList<>()).add(Math.toIntExact(Math.max(0, latencyMillis)));
+        int recordedMillis = Math.toIntExact(Math.max(0, latencyMillis));
+        latenciesMillis.computeIfAbsent(group, _ -> new ArrayList<>()).add(recordedMillis);
+        if (workload.spansCrash(request.startOffset(), Duration.ofNanos(endNanos - startNanos))) {
+            inFlightAtCrash.add(new HistoryEntry.Requests(group, List.of(recordedMillis)));
+        }
     }
 
     private void recordWindows(AtomicReference<UsageMeter.Reading> firstReading)
@@ -189,9 +187,15 @@ final class LoadRun {
     /** Returns a summary of the requests that it wrote. */
     private String flushRequests() throws IOException {
         Map<Group, List<Integer>> groups;
+        List<HistoryEntry.Requests> inFlight;
         synchronized (this) {
             groups = Map.copyOf(latenciesMillis);
             latenciesMillis.clear();
+            inFlight = List.copyOf(inFlightAtCrash);
+            inFlightAtCrash.clear();
+        }
+        for (HistoryEntry.Requests requests : inFlight) {
+            history.append(new HistoryEntry.InFlightAtCrash(requests));
         }
         int okCount = 0;
         int totalCount = 0;

@@ -5,7 +5,7 @@ public enum Outcome {
     /** The expected bytes arrived, or the write was acknowledged. */
     OK,
     RETRY_LATER,
-    /** Always false, since only acknowledged items are requested. */
+    /** False, unless the fetch began before another host's insert of the item was acknowledged. */
     NOT_FOUND,
     WRONG_BYTES,
     /** A timeout, an aborted body, an unexpected status or a connection failure, at a node that still runs. */

@@ -5,12 +5,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -28,10 +26,7 @@ final class ReportBuilder {
     private final Map<String, LatencyTable> tablesByPhase = new HashMap<>();
     private final Map<String, Long> phaseStarts = new HashMap<>();
     private final NavigableMap<Long, LatencyTable> tablesByWindow = new TreeMap<>();
-    private final Set<Item> acknowledged = new HashSet<>();
-    private final Set<Item> verified = new HashSet<>();
-    private final Set<Item> lost = new HashSet<>();
-    private final List<Outcome> violations = new ArrayList<>();
+    private final IntegrityChecker checker = new IntegrityChecker();
     private final List<OnHost<HistoryEntry.Event>> events = new ArrayList<>();
     private final List<OnHost<Usage>> usages = new ArrayList<>();
     private final List<OnHost<HistoryEntry.Cost>> costs = new ArrayList<>();
@@ -50,16 +45,15 @@ final class ReportBuilder {
             warnings.add("the " + header.step() + " history of host " + header.hostIndex()
                     + " is incomplete and lacks its last requests");
         }
+        checker.addHeader(header);
         int hostIndex = header.hostIndex();
         for (HistoryEntry entry : entries) {
             switch (entry) {
                 case HistoryEntry.Requests requests -> addRequests(requests);
-                case HistoryEntry.Saved saved -> acknowledged.addAll(saved.items());
-                case HistoryEntry.ReadBack readBack -> {
-                    verified.addAll(readBack.verified());
-                    lost.addAll(readBack.lost());
-                }
-                case HistoryEntry.Violation violation -> violations.add(violation.outcome());
+                case HistoryEntry.InFlightAtCrash inFlight -> addInFlightAtCrash(inFlight.requests());
+                case HistoryEntry.Saved saved -> checker.addSaved(saved);
+                case HistoryEntry.ReadBack readBack -> checker.addReadBack(readBack);
+                case HistoryEntry.Violation violation -> checker.addViolation(violation);
                 case HistoryEntry.Event event -> events.add(new OnHost<>(hostIndex, event));
                 case HistoryEntry.Warning warning -> warnings.add("host " + hostIndex + ": " + warning.description());
                 case Usage usage -> usages.add(new OnHost<>(hostIndex, usage));
@@ -69,12 +63,12 @@ final class ReportBuilder {
         }
     }
 
-    BenchReport buildReport(@Nullable Duration interval) {
-        BenchReport.Integrity integrity = checkIntegrity();
+    BenchReport buildReport(@Nullable Duration interval, boolean requiresAllHosts) {
+        BenchReport.Integrity integrity = checker.checkIntegrity(requiresAllHosts);
         long originMillis = tablesByWindow.isEmpty() ? 0 : tablesByWindow.firstKey();
         return new BenchReport(
                 BenchReport.VERSION,
-                violations.isEmpty() && lost.isEmpty(),
+                !integrity.hasFailure(),
                 describeSetup(),
                 integrity,
                 tablesByPhase.entrySet().stream()
@@ -99,23 +93,22 @@ final class ReportBuilder {
         if (group.phase().equals(Workload.WARM_UP_PHASE)) {
             return;
         }
-        phaseStarts.merge(group.phase(), group.windowEpochMillis(), Math::min);
-        tablesByPhase.computeIfAbsent(group.phase(), _ -> new LatencyTable()).addRequests(requests);
+        addToPhase(group.phase(), group.windowEpochMillis(), requests);
         tablesByWindow
                 .computeIfAbsent(group.windowEpochMillis(), _ -> new LatencyTable())
                 .addRequests(requests);
     }
 
-    private BenchReport.Integrity checkIntegrity() {
-        return new BenchReport.Integrity(
-                violations.stream().filter(Outcome.WRONG_BYTES::equals).count(),
-                violations.stream().filter(Outcome.NOT_FOUND::equals).count(),
-                acknowledged.size(),
-                verified.size(),
-                lost.size(),
-                (int) acknowledged.stream()
-                        .filter(item -> !verified.contains(item) && !lost.contains(item))
-                        .count());
+    /** The series and the phase in which {@code requests} began have them from their own entry. */
+    private void addInFlightAtCrash(HistoryEntry.Requests requests) {
+        addToPhase(Workload.CRASH_PHASE, Long.MAX_VALUE, requests);
+        addToPhase("in-flight-at-crash", Long.MAX_VALUE, requests);
+    }
+
+    /** Phases are listed in the order of their lowest {@code startEpochMillis}. */
+    private void addToPhase(String phase, long startEpochMillis, HistoryEntry.Requests requests) {
+        phaseStarts.merge(phase, startEpochMillis, Math::min);
+        tablesByPhase.computeIfAbsent(phase, _ -> new LatencyTable()).addRequests(requests);
     }
 
     /** Describes each host by its history with the most nodes. */

@@ -105,8 +105,20 @@ record ReportFormatter(BenchReport report) {
 
     private void addIntegrity(List<String> lines) {
         BenchReport.Integrity integrity = report.integrity();
+        List<Integer> missingHosts = integrity.hostsWithoutPreload();
         lines.add("Items acknowledged: " + integrity.acknowledgedCount() + ", read back: " + integrity.verifiedCount()
-                + ", not tried: " + integrity.unverifiedCount());
+                + ", not tried: " + (missingHosts.isEmpty() ? Integer.toString(integrity.unverifiedCount()) : "unknown"));
+        if (!missingHosts.isEmpty()) {
+            lines.add("MISSING: the preload history of hosts " + missingHosts);
+        }
+        if (integrity.earlyNotFoundCount() > 0) {
+            lines.add("Correct not-found, since the fetch began before the insert was acknowledged: "
+                    + integrity.earlyNotFoundCount());
+        }
+        if (integrity.unmatchedNotFoundCount() > 0) {
+            lines.add("UNMATCHED not-found, since none of these histories acknowledges the item: "
+                    + integrity.unmatchedNotFoundCount());
+        }
         report.warnings().forEach(warning -> lines.add("Warning: " + warning));
         lines.add(
                 "Integrity " + (report.passed() ? "PASSED" : "FAILED") + ": wrong bytes " + integrity.wrongBytesCount()

@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.bench;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -13,7 +14,7 @@ import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.NodeClients;
 
-/** Sends each request to a random node of the pool, once, and records every violation in the history. */
+/** Sends each request to a random node of the pool, once, and records violations and acknowledged writes. */
 final class RequestExecutor implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(RequestExecutor.class);
     private static final Duration BASE_TIMEOUT = Duration.ofSeconds(60);
@@ -41,11 +42,17 @@ final class RequestExecutor implements AutoCloseable {
     Result execute(Request request) throws IOException, InterruptedException {
         ClusterNode node = pool.chooseNode();
         Exchange exchange = new Exchange(clients, node, request);
+        long startEpochMillis = System.currentTimeMillis();
         Outcome outcome =
                 runWithTimeout(exchange, BASE_TIMEOUT.plusSeconds(request.getLengthBytes() / MIN_BYTES_PER_SECOND));
         if (outcome.isViolation()) {
             history.append(
-                    new HistoryEntry.Violation(System.currentTimeMillis(), outcome, request.item(), node.index()));
+                    new HistoryEntry.Violation(System.currentTimeMillis(), outcome, request.item(), node.index(), startEpochMillis));
+            history.sync();
+        } else if (outcome == Outcome.OK && request.kind().isWrite()) {
+            // The last acknowledgements before a power loss are the ones that a read-back must check.
+            history.append(new HistoryEntry.Saved(List.of(exchange.getItem()), System.currentTimeMillis()));
+            history.sync();
         } else if (outcome != Outcome.OK && pool.hasCrashed(node)) {
             outcome = Outcome.CLIENT_CRASHED;
         }

@@ -13,6 +13,10 @@ final class TransferPacer {
         this.nextSlotNanos = nowNanos;
     }
 
+    void waitForSlot(long sizeBytes) throws InterruptedException {
+        Thread.sleep(reserveSlot(sizeBytes, System.nanoTime()));
+    }
+
     /** Returns how long after {@code nowNanos} a transfer of {@code sizeBytes} may start. */
     synchronized Duration reserveSlot(long sizeBytes, long nowNanos) {
         long waitNanos = Math.max(0, nextSlotNanos - nowNanos);

@@ -34,6 +34,7 @@ public record Workload(
     public static final int MAX_REQUESTS_PER_KIND = 10_000_000;
 
     static final String WARM_UP_PHASE = "warm-up";
+    static final String CRASH_PHASE = "crash-minute";
 
     public Workload {
         if (duration.toMillis() <= 0) {
@@ -61,11 +62,17 @@ public record Workload(
         phases.put(warmUpDuration.negated(), WARM_UP_PHASE);
         phases.put(Duration.ZERO, "steady");
         if (killFifthAt != null) {
-            phases.put(killFifthAt, "crash-minute");
+            phases.put(killFifthAt, CRASH_PHASE);
             phases.put(killFifthAt.plusMinutes(1), "after-crash");
         }
         phaseOffsets.forEach((name, offset) -> phases.put(offset, name));
         return phases;
+    }
+
+    /** Whether the phase {@link #CRASH_PHASE} starts after {@code startOffset} and no later than {@code endOffset}. */
+    boolean spansCrash(Duration startOffset, Duration endOffset) {
+        Duration crashOffset = killFifthAt != null ? killFifthAt : phaseOffsets.get(CRASH_PHASE);
+        return crashOffset != null && startOffset.compareTo(crashOffset) < 0 && crashOffset.compareTo(endOffset) <= 0;
     }
 
     private static void requireWithinRun(String option, Duration offset, Duration duration) {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,7 @@ public final class NodeProcessMain {
     private final String processId;
     private final NodeThreads threads;
     private final EmulatedNetwork network;
-    private final Map<Integer, HostedNode> hostedNodes = new HashMap<>();
+    private final Map<Integer, HostedNode> hostedNodes = new ConcurrentHashMap<>();
     private final Map<Integer, Long> attemptedStarts = new HashMap<>();
     private final Map<Integer, String> startErrors = new TreeMap<>();
     private ClusterState state;
@@ -88,6 +89,10 @@ public final class NodeProcessMain {
     }
 
     private void run() throws IOException, InterruptedException {
+        String sampleFile = System.getProperty(ProcessSampler.FILE_PROPERTY);
+        if (sampleFile != null) {
+            new ProcessSampler(Path.of(sampleFile), hostedNodes.values()).start();
+        }
         List<Object> appliedFileIdentity = List.of();
         while (isOwnerAlive()) {
             BasicFileAttributes file = Files.readAttributes(directory.getStateFile(), BasicFileAttributes.class);

@@ -16,8 +16,10 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.testbed.bench.BenchReport.Latencies;
+import org.zinder.zircon.testbed.cluster.HostCpuTime;
 import org.zinder.zircon.testbed.load.RequestKind;
 
 class BenchReportTest {
@@ -33,7 +35,7 @@ class BenchReportTest {
         BenchReport report = readReport();
 
         assertThat(report.passed()).isFalse();
-        assertThat(report.integrity()).isEqualTo(new BenchReport.Integrity(0, 1, 1, 1, 0, 0));
+        assertThat(report.integrity()).isEqualTo(new BenchReport.Integrity(0, 1, 0, 0, 1, 1, 0, 0, List.of()));
         assertThat(report.phases().getFirst().latencies().getLast())
                 .isEqualTo(new Latencies("cold-chunk", 4, 0, 1, 0, 500L, null, null, null, 0.5));
         assertThat(report.cost()).isEqualTo(new BenchReport.Cost(10, 3, 0.25, 0.253, 100_000_000, 110_000_000));
@@ -115,17 +117,63 @@ class BenchReportTest {
         List<Item> items = IntStream.range(0, 3)
                 .mapToObj(index -> Item.createChunk(1, index))
                 .toList();
-        writeHistory(0, new HistoryEntry.Saved(items));
+        writeHistory(0, new HistoryEntry.Saved(items, 0L));
         writeHistory(1, new HistoryEntry.ReadBack(items.subList(0, 1), items.subList(1, 2)));
         BenchReport report = readReport();
 
-        assertThat(report.integrity()).isEqualTo(new BenchReport.Integrity(0, 0, 3, 1, 1, 1));
+        assertThat(report.integrity()).isEqualTo(new BenchReport.Integrity(0, 0, 0, 0, 3, 1, 1, 1, List.of()));
         assertThat(report.passed()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 999, 0, 1, 0", "0, 1000, 1, 0, 0", "0, 1001, 1, 0, 0", "1, 999, 0, 0, 1"})
+    void notFoundIsCorrectOnlyIfTheFetchBeganBeforeTheAcknowledgement(
+            int itemIndex, long startMillis, int falseCount, int earlyCount, int unmatchedCount) throws IOException {
+        writeHistory(
+                0, new HistoryEntry.Violation(2000, Outcome.NOT_FOUND, Item.createChunk(1, itemIndex), 3, startMillis));
+        writeHistory(1, new HistoryEntry.Saved(List.of(Item.createChunk(1, 0)), 1000L));
+        BenchReport report = readReport();
+
+        assertThat(report.integrity())
+                .isEqualTo(new BenchReport.Integrity(0, falseCount, earlyCount, unmatchedCount, 1, 0, 0, 1, List.of()));
+        assertThat(report.passed()).isEqualTo(earlyCount == 1);
+        assertThat(report.formatText().contains("Correct not-found")).isEqualTo(earlyCount == 1);
+        assertThat(report.formatText().contains("UNMATCHED")).isEqualTo(unmatchedCount == 1);
+    }
+
+    @Test
+    void missingPreloadHistoryFailsTheReportOfAllHosts() throws IOException {
+        Path preload = writeHistory(createHeader(0, "preload"));
+        writeHistory(createHeader(1, "read-back"));
+
+        assertThat(readReport().passed()).isFalse();
+        assertThat(readReport().formatText()).contains("not tried: unknown", "MISSING", "hosts [1]", "FAILED");
+        assertThat(BenchReport.readHost(List.of(preload)).passed()).isTrue();
+        writeHistory(createHeader(1, "preload"));
+        assertThat(readReport().passed()).isTrue();
+    }
+
+    @Test
+    void requestsInFlightAtTheCrashCountInTheCrashMinuteAndOnceInTheSeries() throws IOException {
+        HistoryEntry.Requests inFlight = createRequests("steady", 0, Outcome.ERROR, 2);
+        writeHistory(
+                0,
+                inFlight,
+                new HistoryEntry.InFlightAtCrash(inFlight),
+                createRequests(Workload.CRASH_PHASE, 10_000, Outcome.OK, 5));
+        BenchReport report = readReport();
+
+        assertThat(report.phases())
+                .extracting(phase -> phase.name() + " " + phase.latencies().getFirst().count())
+                .containsExactly("steady 2", "crash-minute 7", "in-flight-at-crash 2");
+        assertThat(report.series())
+                .extracting(interval -> interval.latencies().getFirst().count())
+                .containsExactly(2L, 5L);
     }
 
     @Test
     void truncatedCopiedAndMissingHistoriesAreReported() throws IOException {
-        try (HistoryFile history = HistoryFile.create(directory.resolve("live"), createHeader(0))) {
+        try (HistoryFile history = HistoryFile.create(directory.resolve("live"), createHeader(0, "run"))) {
             history.append(createRequests("steady", 0, Outcome.OK, 7));
             history.sync();
             Files.copy(history.getPath(), directory.resolve("a.jsonl.gz"));
@@ -150,21 +198,26 @@ class BenchReportTest {
     }
 
     private void writeHistory(int hostIndex, HistoryEntry... entries) throws IOException {
-        try (HistoryFile history = HistoryFile.create(directory, createHeader(hostIndex))) {
+        writeHistory(createHeader(hostIndex, "run"), entries);
+    }
+
+    private Path writeHistory(HistoryEntry.Header header, HistoryEntry... entries) throws IOException {
+        try (HistoryFile history = HistoryFile.create(directory, header)) {
             for (HistoryEntry entry : entries) {
                 history.append(entry);
             }
             history.append(new HistoryEntry.End());
+            return history.getPath();
         }
     }
 
-    private static HistoryEntry.Header createHeader(int hostIndex) {
+    private static HistoryEntry.Header createHeader(int hostIndex, String step) {
         return new HistoryEntry.Header(
-                HistoryEntry.VERSION, "id" + hostIndex, "run", hostIndex, 2, "loopback", 16, 1, 0);
+                HistoryEntry.VERSION, step + hostIndex, step, hostIndex, 2, "loopback", 16, 1, 0);
     }
 
     /** The latencies are 1 to {@code count} ms. */
-    private static HistoryEntry createRequests(String phase, long windowMillis, Outcome outcome, int count) {
+    private static HistoryEntry.Requests createRequests(String phase, long windowMillis, Outcome outcome, int count) {
         return new HistoryEntry.Requests(
                 new HistoryEntry.Group(phase, windowMillis, RequestKind.CHUNK, false, outcome),
                 IntStream.rangeClosed(1, count).boxed().toList());

@@ -1,4 +1,4 @@
-package org.zinder.zircon.testbed.bench;
+package org.zinder.zircon.testbed.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The CPU time of the whole machine since its start. It includes the kernel's packet processing and the clients. */
-record HostCpuTime(long busyTicks, long totalTicks) {
+public record HostCpuTime(long busyTicks, long totalTicks) {
     /** The later columns of {@code /proc/stat} are parts of these. */
     private static final int DISJOINT_COLUMN_COUNT = 8;
 
@@ -15,7 +15,7 @@ record HostCpuTime(long busyTicks, long totalTicks) {
     private static final int IO_WAIT_COLUMN = 4;
 
     /** Returns 0 ticks without {@code /proc}. */
-    static HostCpuTime read() {
+    public static HostCpuTime read() {
         try {
             return parse(Files.readAllLines(Path.of("/proc/stat")).getFirst());
         } catch (IOException unavailable) {
@@ -23,7 +23,7 @@ record HostCpuTime(long busyTicks, long totalTicks) {
         }
     }
 
-    static HostCpuTime parse(String cpuLine) {
+    public static HostCpuTime parse(String cpuLine) {
         long[] ticks = Arrays.stream(cpuLine.split(" +", -1))
                 .skip(1)
                 .limit(DISJOINT_COLUMN_COUNT)
@@ -34,8 +34,7 @@ record HostCpuTime(long busyTicks, long totalTicks) {
     }
 
     /** Returns null if no tick has passed. */
-    @Nullable
-    Double computeBusyShareSince(HostCpuTime earlier) {
+    public @Nullable Double computeBusyShareSince(HostCpuTime earlier) {
         return totalTicks == earlier.totalTicks
                 ? null
                 : Double.valueOf((double) (busyTicks - earlier.busyTicks) / (totalTicks - earlier.totalTicks));
