@@ -56,7 +56,8 @@ class FullScaleScriptTest {
         Files.writeString(plan.resolve("start"), "1000\n");
         Files.writeString(plan.resolve("samples.txt"), "time=1010 links=1\ntime=1020 dials=7\ntime=1030 tunnels=2\n");
 
-        assertThat(runScript("samples PLAN 2", 0)).isEqualToNormalizingWhitespace("(second) 20 30 dials 7 0 tunnels 0 2");
+        assertThat(runScript("samples PLAN 2", 0))
+                .isEqualToNormalizingWhitespace("(second) 20 30 dials 7 0 tunnels 0 2");
     }
 
     @ParameterizedTest

@@ -84,7 +84,7 @@ public final class ProtocolNode {
         this.seeds = new SeedList(settings);
         this.ring = new Ring(host, peers, dialer, router, seeds, savedSizeHistory, wiring);
         this.storage = new Storage(host, settings, ring, peers, dialer, router::routeFromExit, counters);
-        this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring);
+        this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring, counters);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
         this.decoys = new DecoyScheduler(host, client);
     }

@@ -25,6 +25,8 @@ public final class Counters {
         TUNNELS_BUILT,
         TUNNEL_BUILD_FAILURES,
         TUNNELS_BROKEN,
+        /** Chunks of decoys and padding served as an exit. A count of the node's own decoys would reveal its real downloads. */
+        PADDING_FETCHES,
         CLIENT_ATTEMPTS,
         CLIENT_RETRIES,
         COORDINATED_FETCHES,

@@ -17,6 +17,7 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.KeyPath;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.routing.Router;
+import org.zinder.zircon.core.support.Counters;
 
 /** This node as the exit of one tunnel. It sees keys and chunks, and of the reader only her color. */
 final class Exit implements Segment.Receiver {
@@ -48,11 +49,12 @@ final class Exit implements Segment.Receiver {
             Router router,
             ExitPacer pacer,
             LatencyHistory latencies,
-            Tunnels.Listener listener) {}
+            Tunnels.Listener listener,
+            Counters counters) {}
 
     Exit(Context context, Peer middle, int tunnelId, Cryptography.TunnelCipher cipher) {
         this.context = context;
-        this.fetcher = new ExitFetcher(context.scheduler(), context.router(), context.latencies());
+        this.fetcher = new ExitFetcher(context.scheduler(), context.router(), context.latencies(), context.counters());
         this.cipher = cipher;
         this.segment = context.segmentTable().addInboundSegment(middle, tunnelId, this);
         this.expiry = context.scheduler().schedule(Tunnels.MAX_TUNNEL_LIFETIME, this::close);

@@ -13,6 +13,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Padding;
 import org.zinder.zircon.core.routing.Router;
+import org.zinder.zircon.core.support.Counters;
 
 /**
  * Runs the bulk fetches of one exit. {@link Padding} needs no routing, and replays the latencies of a real download
@@ -24,18 +25,21 @@ final class ExitFetcher {
     private final Scheduler scheduler;
     private final Router router;
     private final LatencyHistory history;
+    private final Counters counters;
     private final SortedMap<Long, Long> latencyNanosByFetchIndex = new TreeMap<>();
     private PrimitiveIterator.@Nullable OfLong replayedNanos;
     private long fetchCount;
 
-    ExitFetcher(Scheduler scheduler, Router router, LatencyHistory history) {
+    ExitFetcher(Scheduler scheduler, Router router, LatencyHistory history, Counters counters) {
         this.scheduler = scheduler;
         this.router = router;
         this.history = history;
+        this.counters = counters;
     }
 
     void fetchChunk(ChunkKey key, ColorSet allowedColors, Consumer<Answer> callback) {
         if (key.equals(Padding.KEY)) {
+            counters.increment(Counters.Event.PADDING_FETCHES);
             if (replayedNanos == null || !replayedNanos.hasNext()) {
                 replayedNanos = history.drawLatenciesNanos();
             }

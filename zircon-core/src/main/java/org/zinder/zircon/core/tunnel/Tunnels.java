@@ -23,6 +23,7 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.ring.GuardDirectory;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Counters;
 
 /** Opens this node's tunnels, and admits those of others. */
 public final class Tunnels {
@@ -72,7 +73,8 @@ public final class Tunnels {
             Router router,
             Directory directory,
             GuardDirectory guardDirectory,
-            Listener listener) {
+            Listener listener,
+            Counters counters) {
         this.host = host;
         this.peers = peers;
         this.listener = listener;
@@ -87,7 +89,8 @@ public final class Tunnels {
                 router,
                 new ExitPacer(host),
                 new LatencyHistory(host.random()),
-                listener);
+                listener,
+                counters);
         this.admission = new TunnelAdmission(host.scheduler(), segmentTable, dialer);
         this.settledAlarm = new Alarm(host.scheduler(), this::redrawAllGuards);
     }

@@ -169,9 +169,10 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
                                 retryPacer.waitForSlot(item.sizeBytes());
                                 return executor.execute(request).outcome() == Outcome.OK;
                             });
-                    history.append(found
-                            ? new HistoryEntry.ReadBack(List.of(item), List.of())
-                            : new HistoryEntry.ReadBack(List.of(), List.of(item)));
+                    history.append(
+                            found
+                                    ? new HistoryEntry.ReadBack(List.of(item), List.of())
+                                    : new HistoryEntry.ReadBack(List.of(), List.of(item)));
                     history.sync();
                     counter.add(item.sizeBytes());
                 });
@@ -254,7 +255,9 @@ public record Bench(Cluster cluster, Path historyDirectory, long bulkBytesPerSec
                 List.of(false, true),
                 2,
                 isFile -> Parallel.forEach(
-                        isFile ? files : chunks, isFile ? fileConcurrency : chunkConcurrency, item -> action.run(item, isFile)));
+                        isFile ? files : chunks,
+                        isFile ? fileConcurrency : chunkConcurrency,
+                        item -> action.run(item, isFile)));
     }
 
     /** Each attempt goes to a random node. */

@@ -64,8 +64,12 @@ sealed interface HistoryEntry {
      *
      * @param startEpochMillis when the fetch began; older histories lack it
      */
-    record Violation(long epochMillis, Outcome outcome, Item item, int nodeIndex, @Nullable Long startEpochMillis)
-            implements HistoryEntry {}
+    record Violation(
+            long epochMillis,
+            Outcome outcome,
+            Item item,
+            int nodeIndex,
+            @Nullable Long startEpochMillis) implements HistoryEntry {}
 
     /** A fault that the run injected. */
     record Event(long epochMillis, String description) implements HistoryEntry {}

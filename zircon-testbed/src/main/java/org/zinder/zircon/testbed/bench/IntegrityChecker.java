@@ -54,7 +54,8 @@ final class IntegrityChecker {
 
     /** With {@code requiresAllHosts}, a preload or read-back history of one host requires the preload history of each. */
     BenchReport.Integrity checkIntegrity(boolean requiresAllHosts) {
-        List<Verdict> verdicts = violations.stream().map(this::classifyViolation).toList();
+        List<Verdict> verdicts =
+                violations.stream().map(this::classifyViolation).toList();
         int requiredHostCount = requiresAllHosts && (hasReadBack || !preloadedHosts.isEmpty()) ? hostCount : 0;
         return new BenchReport.Integrity(
                 Collections.frequency(verdicts, Verdict.WRONG_BYTES),

@@ -136,7 +136,9 @@ final class LoadRun {
                     result.firstMegabyteNanos().isPresent() ? Outcome.OK : result.outcome(),
                     result.firstMegabyteNanos().orElseGet(System::nanoTime));
         }
-        if (result.outcome() == Outcome.OK && !request.kind().isWrite() && !request.startOffset().isNegative()) {
+        if (result.outcome() == Outcome.OK
+                && !request.kind().isWrite()
+                && !request.startOffset().isNegative()) {
             fetchedChunkCount.add(Math.ceilDiv(request.getLengthBytes(), Chunk.SIZE_BYTES));
         }
     }

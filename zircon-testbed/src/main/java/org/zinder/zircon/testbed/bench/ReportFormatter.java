@@ -107,7 +107,8 @@ record ReportFormatter(BenchReport report) {
         BenchReport.Integrity integrity = report.integrity();
         List<Integer> missingHosts = integrity.hostsWithoutPreload();
         lines.add("Items acknowledged: " + integrity.acknowledgedCount() + ", read back: " + integrity.verifiedCount()
-                + ", not tried: " + (missingHosts.isEmpty() ? Integer.toString(integrity.unverifiedCount()) : "unknown"));
+                + ", not tried: "
+                + (missingHosts.isEmpty() ? Integer.toString(integrity.unverifiedCount()) : "unknown"));
         if (!missingHosts.isEmpty()) {
             lines.add("MISSING: the preload history of hosts " + missingHosts);
         }

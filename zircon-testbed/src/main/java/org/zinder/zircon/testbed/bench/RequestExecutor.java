@@ -46,8 +46,8 @@ final class RequestExecutor implements AutoCloseable {
         Outcome outcome =
                 runWithTimeout(exchange, BASE_TIMEOUT.plusSeconds(request.getLengthBytes() / MIN_BYTES_PER_SECOND));
         if (outcome.isViolation()) {
-            history.append(
-                    new HistoryEntry.Violation(System.currentTimeMillis(), outcome, request.item(), node.index(), startEpochMillis));
+            history.append(new HistoryEntry.Violation(
+                    System.currentTimeMillis(), outcome, request.item(), node.index(), startEpochMillis));
             history.sync();
         } else if (outcome == Outcome.OK && request.kind().isWrite()) {
             // The last acknowledgements before a power loss are the ones that a read-back must check.

@@ -95,7 +95,9 @@ final class ProcessSampler {
         hostCpuTime = HostCpuTime.read();
         double busyShare = Objects.requireNonNullElse(hostCpuTime.computeBusyShareSince(earlierCpuTime), 0.0);
         sample.put("host_cpu_percent", Math.round(100 * busyShare));
-        sample.put("heap_mib", ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+        sample.put(
+                "heap_mib",
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
         synchronized (this) {
             sample.put("lag_mean_ms", Math.round(lagMillis.getAverage()));
             sample.put("lag_max_ms", Math.max(0, lagMillis.getMax()));
@@ -135,7 +137,8 @@ final class ProcessSampler {
     }
 
     /** Adds the differences between {@code totals} and {@code lastTotals} to {@code sample}, and updates {@code lastTotals}. */
-    private static void addIncrements(Map<String, Long> sample, Map<String, Long> totals, Map<String, Long> lastTotals) {
+    private static void addIncrements(
+            Map<String, Long> sample, Map<String, Long> totals, Map<String, Long> lastTotals) {
         totals.forEach((name, total) -> sample.merge(name, total - lastTotals.getOrDefault(name, 0L), Long::sum));
         lastTotals.putAll(totals);
     }
@@ -144,7 +147,11 @@ final class ProcessSampler {
         Map<String, Long> totals = new HashMap<>();
         totals.put(
                 "process_cpu_ms",
-                ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis());
+                ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .orElse(Duration.ZERO)
+                        .toMillis());
         totals.put(
                 "gc_pause_ms",
                 ManagementFactory.getGarbageCollectorMXBeans().stream()

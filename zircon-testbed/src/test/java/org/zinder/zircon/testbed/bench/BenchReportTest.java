@@ -164,7 +164,8 @@ class BenchReportTest {
         BenchReport report = readReport();
 
         assertThat(report.phases())
-                .extracting(phase -> phase.name() + " " + phase.latencies().getFirst().count())
+                .extracting(phase ->
+                        phase.name() + " " + phase.latencies().getFirst().count())
                 .containsExactly("steady 2", "crash-minute 7", "in-flight-at-crash 2");
         assertThat(report.series())
                 .extracting(interval -> interval.latencies().getFirst().count())

@@ -18,6 +18,11 @@ class TransferPacerTest {
     }
 
     @Test
+    void largeTransferStartsEarlyInItsSlot() {
+        assertThat(new TransferPacer(1000, 0).reserveSlot(300_000_000, 0)).isBetween(ZERO, ofSeconds(20));
+    }
+
+    @Test
     void unlimitedRateAddsNoDelay() {
         assertThat(new TransferPacer(Bench.UNLIMITED_RATE, 0).reserveSlot(300_000_000, 0))
                 .isZero();

@@ -15,6 +15,7 @@ class ProcessSamplerTest {
                 "UdpLite: InDatagrams NoPorts InErrors OutDatagrams RcvbufErrors SndbufErrors InCsumErrors",
                 "UdpLite: 0 0 0 0 0 0 0");
 
-        assertThat(ProcessSampler.parseUdpDrops(lines)).isEqualTo(Map.of("udp_receive_drops", 5L, "udp_send_drops", 6L));
+        assertThat(ProcessSampler.parseUdpDrops(lines))
+                .isEqualTo(Map.of("udp_receive_drops", 5L, "udp_send_drops", 6L));
     }
 }
