@@ -56,6 +56,7 @@ public final class Peer implements Neighbor, Link.Listener {
     private int nextRequestId;
     private int routingHoldCount;
     private int privateHoldCount;
+    private int spareHoldCount;
     private int servedRequestCount;
     private long lastReceivedAtNanos;
     private @Nullable Contact contact;
@@ -193,6 +194,12 @@ public final class Peer implements Neighbor, Link.Listener {
             ringNeighbor = isRingNeighbor;
             addHolds(Interest.ROUTING, isRingNeighbor ? 1 : -1);
         }
+    }
+
+    /** Adjusts the private holds of spares. These carry no tunnel yet, so they do not make the link monitored. */
+    public void addSpareHolds(int delta) {
+        spareHoldCount += delta;
+        addHolds(Interest.PRIVATE, delta);
     }
 
     /** Keeps the link open until the matching {@link #release}. */
@@ -397,7 +404,7 @@ public final class Peer implements Neighbor, Link.Listener {
      */
     private void updateMonitoring() {
         link.setMonitored(ringNeighbor
-                || privateHoldCount > 0
+                || privateHoldCount > spareHoldCount
                 || table.getReachability() != Reachability.DIRECT
                 || status == null
                 || status.reachability() != Reachability.DIRECT);

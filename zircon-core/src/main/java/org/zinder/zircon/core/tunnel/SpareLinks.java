@@ -11,7 +11,6 @@ import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
-import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
@@ -86,7 +85,7 @@ final class SpareLinks {
     void onPeerChanged(Peer peer) {
         // The draws are independent, so one peer may be several spares.
         while (!peer.isOnRing() && spares.remove(peer)) {
-            peer.release(Interest.PRIVATE);
+            peer.addSpareHolds(-1);
             retrySoon();
         }
     }
@@ -97,7 +96,7 @@ final class SpareLinks {
     }
 
     void discardAll() {
-        spares.forEach(peer -> peer.release(Interest.PRIVATE));
+        spares.forEach(peer -> peer.addSpareHolds(-1));
         spares.clear();
         retrySoon();
     }
@@ -112,7 +111,7 @@ final class SpareLinks {
         Peer peer = eligible.get(host.random().nextInt(eligible.size()));
         spares.remove(peer);
         waiter.callback().accept(peer);
-        peer.release(Interest.PRIVATE);
+        peer.addSpareHolds(-1);
         return true;
     }
 
@@ -153,7 +152,7 @@ final class SpareLinks {
             hedge.cancel();
             dialed.remove(contact);
             if (peer != null && peer.isOnRing()) {
-                peer.hold(Interest.PRIVATE);
+                peer.addSpareHolds(1);
                 spares.add(peer);
                 serveWaiters();
             }

@@ -28,8 +28,10 @@ class LinkMonitoringTest {
     }
 
     @Test
-    void routingLinkIsMonitoredOnlyWhileItHasAPrivateHold() {
+    void routingLinkIsMonitoredOnlyWhileItHasAPrivateHoldOtherThanASpare() {
         peer.hold(Interest.ROUTING);
+        peer.addSpareHolds(1);
+        assertMonitored(false);
         peer.hold(Interest.PRIVATE);
         assertMonitored(true);
         peer.release(Interest.PRIVATE);

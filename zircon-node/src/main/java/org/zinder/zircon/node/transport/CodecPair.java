@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
  * directly.
  *
  * <p>A codec acknowledges whenever a batch of reads ends, which on a home link is after every datagram. Ending batches
- * less often saves uplink and CPU, and delays no message: streams are read as their datagrams arrive.
+ * less often saves uplink and CPU, and delays no message: streams are read as their datagrams arrive. A batch of small
+ * datagrams, which are mostly acknowledgements, ends at once, because its timer would cost a wakeup and save nothing.
  */
 final class CodecPair {
     static final int MAX_ACK_DELAY_MILLIS = 16;
@@ -32,6 +33,7 @@ final class CodecPair {
     private final List<ChannelHandlerContext> codecs = new ArrayList<>(2);
     private boolean isBatchOpen;
     private boolean isBatchUrgent;
+    private boolean hasLargeDatagram;
     private boolean isTimerScheduled;
     private long batchEndNanos = System.nanoTime();
 
@@ -67,6 +69,7 @@ final class CodecPair {
     private void readUnchecked(Connection connection, ByteBuf datagram, InetSocketAddress sender) {
         isBatchOpen = true;
         isBatchUrgent |= connection.isLocal();
+        hasLargeDatagram |= datagram.readableBytes() >= ParityDatagram.MIN_MEMBER_BYTES;
         ChannelHandlerContext codec = connection.isInbound() ? codecs.getFirst() : codecs.getLast();
         try {
             getHandler(codec).channelRead(codec, new DatagramPacket(datagram, localAddress, sender));
@@ -97,7 +100,7 @@ final class CodecPair {
 
     void onReadComplete() {
         long remainingNanos = batchEndNanos + MIN_BATCH_NANOS - System.nanoTime();
-        if (isBatchUrgent || remainingNanos <= 0) {
+        if (isBatchUrgent || !hasLargeDatagram || remainingNanos <= 0) {
             endBatch();
         } else if (isBatchOpen && !isTimerScheduled) {
             isTimerScheduled = true;
@@ -112,6 +115,7 @@ final class CodecPair {
         }
         isBatchOpen = false;
         isBatchUrgent = false;
+        hasLargeDatagram = false;
         batchEndNanos = System.nanoTime();
         for (ChannelHandlerContext codec : codecs) {
             try {

@@ -16,7 +16,6 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +36,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
             List.of(Duration.ZERO, Duration.ofMillis(100), Duration.ofMillis(500));
 
     private static final int PUNCH_BYTES = 4;
-    private static final Duration STATISTICS_INTERVAL = Duration.ofSeconds(1);
+    private static final int SWEEPS_PER_STATISTICS_UPDATE = 2;
 
     private final Channel socket;
     private final InetSocketAddress localAddress;
@@ -50,7 +49,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private final LinkContext linkContext;
     private final DatagramRouter router;
     private final Connector connector;
-    private final List<Future<?>> timers = new ArrayList<>();
+    private long sweepCount;
 
     private QuicTransport(Channel socket, Credentials credentials, TransportOptions options) {
         this.socket = socket;
@@ -188,14 +187,10 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     private QuicTransport start() {
-        startTimer(LivenessMonitor.SWEEP_INTERVAL, () -> {
-            linkContext.monitor().sweep(System.nanoTime(), System.currentTimeMillis());
-            linkContext.estimator().sendTrainIfDue(connections, System.nanoTime());
-        });
-        startTimer(
-                STATISTICS_INTERVAL,
-                () -> meter.publish(connections.countConnections(Connection::isOpen), getBacklogBytes()));
-        socket.closeFuture().addListener(closed -> timers.forEach(timer -> timer.cancel(false)));
+        long intervalNanos = LivenessMonitor.SWEEP_INTERVAL.toNanos();
+        Future<?> timer =
+                eventLoop.scheduleWithFixedDelay(this::sweepLinks, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        socket.closeFuture().addListener(closed -> timer.cancel(false));
         socket.config().setAutoRead(true);
         return this;
     }
@@ -204,9 +199,13 @@ public final class QuicTransport implements Transport, AutoCloseable {
         return linkContext.uplink().scheduler.getQueuedBytes();
     }
 
-    private void startTimer(Duration interval, Runnable task) {
-        timers.add(
-                eventLoop.scheduleWithFixedDelay(task, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS));
+    /** All periodic work shares one wakeup, and reads the connections while they are in the processor's cache. */
+    private void sweepLinks() {
+        linkContext.monitor().sweep(System.nanoTime(), System.currentTimeMillis());
+        linkContext.estimator().sendTrainIfDue(connections, System.nanoTime());
+        if (++sweepCount % SWEEPS_PER_STATISTICS_UPDATE == 0) {
+            meter.publish(connections.countConnections(Connection::isOpen), getBacklogBytes());
+        }
     }
 
     /** A name lookup blocks, so it runs on a thread of its own. After a failed lookup the address stays unresolved. */

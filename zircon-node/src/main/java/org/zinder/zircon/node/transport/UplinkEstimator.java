@@ -79,8 +79,6 @@ final class UplinkEstimator {
         }
         probedConnection = null;
         trainLength = sampleBytesPerSecond < MIN_LONG_TRAIN_BYTES_PER_SECOND ? SHORT_TRAIN_LENGTH : LONG_TRAIN_LENGTH;
-        if (Boolean.getBoolean("x.dump"))
-            System.out.println("S " + System.identityHashCode(this) + " " + sampleBytesPerSecond / 1000);
         samples.add(sampleBytesPerSecond);
         samples.estimateBytesPerSecond().ifPresent(capacity -> {
             int usable = Math.max((int) (capacity * USABLE_SHARE), MIN_BYTES_PER_SECOND);
