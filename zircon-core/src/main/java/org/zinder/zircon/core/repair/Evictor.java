@@ -52,6 +52,11 @@ final class Evictor {
     private boolean active;
     private boolean batchProductive;
 
+    /** Whether the running pass has found a copy that is redundant, or will be after the pulls that are due. */
+    private boolean passFoundEvictable;
+
+    private boolean evictionExpected;
+
     Evictor(RepairContext context, Runnable spaceListener) {
         this.context = context;
         this.remoteCounter = new RemoteCounter(context);
@@ -66,6 +71,7 @@ final class Evictor {
     void onRadiusChecked(long currentRadius) {
         if (currentRadius < radius || (!active && context.getFillLevel() >= FillLevels.EVICTION_START)) {
             active = true;
+            evictionExpected = true;
             passBackoff.reset();
             passAlarm.runWithin(0);
         }
@@ -74,6 +80,11 @@ final class Evictor {
 
     boolean isEvicting(ChunkKey key) {
         return evictingKeys.contains(key);
+    }
+
+    /** Whether the store will probably regain space although none is added to the network. */
+    boolean isEvictionExpected() {
+        return evictionExpected || passFoundEvictable;
     }
 
     /** The copies outside the radius come first, since repair does not count them. */
@@ -99,6 +110,8 @@ final class Evictor {
         active = radius != StorageRange.UNLIMITED_RADIUS || context.getFillLevel() > FillLevels.EVICTION_STOP;
         if (!active || arcs.isEmpty() || !canEvict()) {
             arcs.clear();
+            evictionExpected = passFoundEvictable;
+            passFoundEvictable = false;
             if (active) {
                 passAlarm.runWithin(passBackoff.nextDelay());
             }
@@ -142,6 +155,7 @@ final class Evictor {
                 if (context.getStore().isWritable()) {
                     context.counters().increment(Counters.Event.EVICTED_CHUNKS);
                     batchProductive = true;
+                    passFoundEvictable = true;
                     passBackoff.reset();
                     spaceListener.run();
                 }
@@ -164,10 +178,12 @@ final class Evictor {
         NodeSet polled = placement.getCandidates().without(NeighborView.SELF_INDEX);
         Predicate<NodeSet> isSufficient = holders -> placement.isRedundant(NeighborView.SELF_INDEX, holders);
         if (isSufficient.test(polled)) {
-            new ReplicaPoll(
-                            KeyState.COMMITTED::equals,
-                            isSufficient,
-                            holders -> callback.accept(isSufficient.test(holders)))
+            new ReplicaPoll(KeyState.COMMITTED::equals, isSufficient, holders -> {
+                        NodeSet recipients =
+                                placement.selectRepairRecipients(holders, NodeSet.of(NeighborView.SELF_INDEX));
+                        passFoundEvictable |= isSufficient.test(holders.with(recipients));
+                        callback.accept(isSufficient.test(holders));
+                    })
                     .start(context.client(), view, polled, key);
         } else {
             callback.accept(false);

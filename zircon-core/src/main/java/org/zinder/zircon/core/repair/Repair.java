@@ -62,6 +62,11 @@ public final class Repair {
         return evictor.isEvicting(key);
     }
 
+    /** Whether the store will probably regain space although none is added to the network. */
+    public boolean isEvictionExpected() {
+        return evictor.isEvictionExpected();
+    }
+
     /** The state of a key of which the store has no copy. */
     public KeyState getMissingKeyState(ChunkKey key) {
         checkStoreFaults();

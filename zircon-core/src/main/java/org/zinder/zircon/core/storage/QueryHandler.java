@@ -64,7 +64,9 @@ final class QueryHandler {
 
     private Answer refuseInsert(ChunkKey key) {
         repair.onInsertRefused(key);
-        return host.chunkStore().hasSpaceFor(key) ? FetchResult.RETRY_LATER : new Answer.NetworkFull();
+        return host.chunkStore().hasSpaceFor(key) || repair.isEvictionExpected()
+                ? FetchResult.RETRY_LATER
+                : new Answer.NetworkFull();
     }
 
     boolean verifyStamp(StampedChunk stampedChunk) {

@@ -61,6 +61,53 @@ class CapacityTest {
                 .toList();
     }
 
+    /** Starts one insert every 2 s, and returns the results of all. */
+    private static List<InsertResult> collectInsertResults(Archive archive, int count) {
+        List<InsertResult> results = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            archive.drawNode().getProtocolNode().getSharedSession().insert(archive.createChunk(), results::add);
+            archive.network.runFor(Duration.ofSeconds(2));
+        }
+        assertThat(archive.network.runUntil(() -> results.size() == count, Duration.ofMinutes(10)))
+                .isTrue();
+        return results;
+    }
+
+    /** The nodes of the small color fill up first, and cannot evict until the other colors have pulled their copies. */
+    @Test
+    void networkIsNotCalledFullWhileEvictionsWaitForRepair() {
+        try (Archive archive = new Archive(3, 40)) {
+            for (SimulatedNode node : archive.network.getNodes()) {
+                setQuota(List.of(node), node.getMember().color().getIndex() == 0 ? 60 : 150);
+            }
+            insertChunks(archive, getChunkCount(archive, 0.5));
+
+            archive.drawNodes(8).forEach(SimulatedNode::crash);
+
+            assertThat(collectInsertResults(archive, 40)).doesNotContain(InsertResult.NETWORK_FULL);
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(20))).isTrue();
+            assertThat(insertChunks(archive, 5)).isZero();
+        }
+    }
+
+    /** Fallback nodes still have some space, but an insert uses at most two of them in each color. */
+    @Test
+    void networkWithUnequalQuotasIsCalledFullOnceEvictionsEnd() {
+        try (Archive archive = new Archive(4, 32)) {
+            for (SimulatedNode node : archive.network.getNodes()) {
+                setQuota(List.of(node), archive.network.getRandom().nextInt(30, 300));
+            }
+            while (insertChunks(archive, 10) < 5) {
+                archive.network.runFor(Duration.ofSeconds(1));
+            }
+            archive.network.runFor(Duration.ofMinutes(10));
+
+            assertThat(collectInsertResults(archive, 20))
+                    .contains(InsertResult.NETWORK_FULL)
+                    .doesNotContain(InsertResult.RETRY_LATER);
+        }
+    }
+
     @Test
     void fullNetworkSaysSoAndRecoversWhenSpaceIsAdded() {
         try (Archive archive = new Archive(2, 24)) {
