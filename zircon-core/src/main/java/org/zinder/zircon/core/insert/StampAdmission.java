@@ -1,5 +1,7 @@
 package org.zinder.zircon.core.insert;
 
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.host.Cryptography;
@@ -10,7 +12,7 @@ import org.zinder.zircon.core.model.StampedChunk;
 
 /**
  * Decides whether an inserted chunk may take disk space. A retired stamp key may have leaked, so its stamps count only
- * with the proofs of two members that they hold the chunk already.
+ * if two members claim to hold the chunk already, each by a proof of possession or by listing it to this node.
  */
 public final class StampAdmission {
     /**
@@ -21,21 +23,25 @@ public final class StampAdmission {
 
     private final Cryptography cryptography;
     private final IntSupplier networkSize;
+    private final Function<ChunkKey, List<Member>> listedHolders;
 
-    public StampAdmission(Cryptography cryptography, IntSupplier networkSize) {
+    public StampAdmission(
+            Cryptography cryptography, IntSupplier networkSize, Function<ChunkKey, List<Member>> listedHolders) {
         this.cryptography = cryptography;
         this.networkSize = networkSize;
+        this.listedHolders = listedHolders;
     }
 
     public boolean admitsChunk(StampedChunk chunk) {
         return cryptography.verifyStamp(chunk.getKey(), chunk.stamp())
-                || (countProvenHolders(chunk) == StampedChunk.POSSESSION_PROOF_COUNT
+                || (countHolders(chunk) >= StampedChunk.POSSESSION_PROOF_COUNT
                         && cryptography.verifyRetiredStamp(chunk.getKey(), chunk.stamp()));
     }
 
-    private long countProvenHolders(StampedChunk chunk) {
-        return chunk.possessionProofs().stream()
-                .flatMap(proof -> Stream.ofNullable(cryptography.verifyPossession(chunk.getKey(), proof)))
+    private long countHolders(StampedChunk chunk) {
+        Stream<Member> signers = chunk.possessionProofs().stream()
+                .flatMap(proof -> Stream.ofNullable(cryptography.verifyPossession(chunk.getKey(), proof)));
+        return Stream.concat(signers, listedHolders.apply(chunk.getKey()).stream())
                 .filter(holder -> isNear(holder, chunk.getKey()))
                 .distinct()
                 .count();

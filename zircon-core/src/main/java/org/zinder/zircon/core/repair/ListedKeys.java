@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSet;
 
@@ -47,14 +48,28 @@ final class ListedKeys {
 
     /** Whether two nodes have listed {@code key} at once, now or earlier. */
     boolean isProvenSaved(ChunkKey key) {
+        int index = findKeyIndex(key);
+        return index >= 0 && provenSavedIndexes.get(index);
+    }
+
+    /** The members that listed {@code key} itself, not just a key at its location. */
+    List<Member> listHolders(ChunkKey key) {
+        int index = findKeyIndex(key);
+        NodeSet holders = index < 0 ? NodeSet.EMPTY : holderSets.get(index);
+        return holders.stream()
+                .mapToObj(holder -> view.getNeighbor(holder).getMember())
+                .toList();
+    }
+
+    private int findKeyIndex(ChunkKey key) {
         for (int index = findLowerBound(key.getLocation());
                 index < keys.size() && keys.get(index).getLocation() == key.getLocation();
                 index++) {
             if (keys.get(index).equals(key)) {
-                return provenSavedIndexes.get(index);
+                return index;
             }
         }
-        return false;
+        return -1;
     }
 
     boolean isListed(long location) {

@@ -28,20 +28,27 @@ final class PossessionProofs {
         this.context = context;
     }
 
-    /** Passes on a chunk that others admit, or runs {@code onFailure} if no second holder answers. May do so at once. */
-    void attachIfNeeded(StampedChunk stored, Consumer<StampedChunk> callback, Runnable onFailure) {
+    /**
+     * Passes on a chunk that others admit, or runs {@code onFailure} if no second holder answers. May do so at once. If
+     * {@code neighborhoodHasCopy}, this node's proof can suffice, since the recipients know the second holder.
+     */
+    void attachIfNeeded(
+            StampedChunk stored, boolean neighborhoodHasCopy, Consumer<StampedChunk> callback, Runnable onFailure) {
         Cryptography cryptography = context.host().cryptography();
         ChunkKey key = stored.getKey();
         if (!cryptography.verifyRetiredStamp(key, stored.stamp())) {
             callback.accept(stored);
             return;
         }
-        Consumer<Opaque> onProof = proof -> callback.accept(
-                new StampedChunk(stored.chunk(), stored.stamp(), List.of(cryptography.signPossession(key), proof)));
+        Consumer<List<Opaque>> onProofs =
+                proofs -> callback.accept(new StampedChunk(stored.chunk(), stored.stamp(), proofs));
+        Consumer<Opaque> onProof = proof -> onProofs.accept(List.of(cryptography.signPossession(key), proof));
+        Runnable onNoProof =
+                neighborhoodHasCopy ? () -> onProofs.accept(List.of(cryptography.signPossession(key))) : onFailure;
         NeighborView view = context.getView();
         NodeSet preferred =
                 view.selectNodes(neighbor -> neighbor.getMember().id().equals(lastHolder));
-        Poll pollOfOthers = new Poll(view, view.getOtherNodes().without(preferred), key, onProof, onFailure);
+        Poll pollOfOthers = new Poll(view, view.getOtherNodes().without(preferred), key, onProof, onNoProof);
         new Poll(view, preferred, key, onProof, pollOfOthers::start).start();
     }
 

@@ -1,9 +1,11 @@
 package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSet;
@@ -76,6 +78,11 @@ public final class Repair {
     /** The nodes of the current view that listed {@code key}, if this node lacked it when it last reconciled. */
     public NodeSet findListedHolders(ChunkKey key) {
         return sync.getListedKeys().findHolders(key.getLocation(), context.getView());
+    }
+
+    /** The members that claimed to hold {@code key}, if this node lacked it when it last reconciled. */
+    public List<Member> listClaimedHolders(ChunkKey key) {
+        return sync.getListedKeys().listHolders(key);
     }
 
     public void onInsertRefused(ChunkKey key) {

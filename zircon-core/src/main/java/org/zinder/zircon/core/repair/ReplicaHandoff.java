@@ -111,19 +111,36 @@ final class ReplicaHandoff {
         });
     }
 
-    /** A copy on each path proves that one exists despite a liar, and the neighborhood repairs the rest itself. */
+    /**
+     * Two copies on each path prove that two exist despite a liar. The neighborhood then repairs the rest itself, even if
+     * the stamp key is retired.
+     */
     private void checkKey(ChunkKey key, Runnable completion) {
         remoteCounter.countAllColors(key, (ownColorCount, otherColorsCount) -> {
+            int copyCount = Math.min(ownColorCount, otherColorsCount);
             if (ownColorCount == 0 || otherColorsCount == 0) {
-                insertChunk(key, completion);
+                insertChunk(key, Math.max(ownColorCount, otherColorsCount) > 0, completion);
+            } else if (copyCount != RemoteCounter.UNKNOWN_COUNT && copyCount < StampedChunk.POSSESSION_PROOF_COUNT) {
+                insertUnlessReplicated(key, completion);
             } else {
-                failed |= Math.min(ownColorCount, otherColorsCount) == RemoteCounter.UNKNOWN_COUNT;
+                failed |= copyCount == RemoteCounter.UNKNOWN_COUNT;
                 completion.run();
             }
         });
     }
 
-    private void insertChunk(ChunkKey key, Runnable completion) {
+    /** With a small k or full nodes, a color may keep only one of k copies, which no insert would change. */
+    private void insertUnlessReplicated(ChunkKey key, Runnable completion) {
+        remoteCounter.confirmReplicas(key, replicated -> {
+            if (replicated) {
+                completion.run();
+            } else {
+                insertChunk(key, /* neighborhoodHasCopy= */ true, completion);
+            }
+        });
+    }
+
+    private void insertChunk(ChunkKey key, boolean neighborhoodHasCopy, Runnable completion) {
         context.getStore().read(key, stored -> {
             if (stored == null) {
                 completion.run();
@@ -131,7 +148,8 @@ final class ReplicaHandoff {
             }
             // The next sweep counts again, so a false acknowledgement has no effect.
             failed = true;
-            proofs.attachIfNeeded(stored, admissible -> routeInsert(admissible, completion), completion);
+            proofs.attachIfNeeded(
+                    stored, neighborhoodHasCopy, admissible -> routeInsert(admissible, completion), completion);
         });
     }
 

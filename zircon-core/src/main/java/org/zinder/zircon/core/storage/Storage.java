@@ -69,7 +69,11 @@ public final class Storage {
         this.repair = new Repair(context);
         this.uploader = new Uploader(context);
         this.handler = new QueryHandler(
-                host, views, repair, new StampAdmission(host.cryptography(), ring::getNetworkSize), counters);
+                host,
+                views,
+                repair,
+                new StampAdmission(host.cryptography(), ring::getNetworkSize, repair::listClaimedHolders),
+                counters);
         this.inserts = new InsertAdmission(host, views, client, counters);
         this.space = new SpaceEstimator(host, peers, views);
     }

@@ -3,22 +3,28 @@ package org.zinder.zircon.testbed.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.insert.StampAdmission;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
@@ -53,6 +59,50 @@ class RetiredStampTest {
                     .forEach(holder -> holder.getChunkStore().wipeChunks());
 
             assertThat(archive.runUntilReplicated(Duration.ofHours(2))).isTrue();
+        }
+    }
+
+    @Test
+    void lastCopyIsRepairedWhenASecondHolderReturns() {
+        try (Archive archive = new Archive(7, 64)) {
+            archive.preloadChunks(1);
+            List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
+            replaceStampKey(archive);
+            holders.subList(1, holders.size()).forEach(SimulatedNode::crash);
+            archive.network.runFor(Duration.ofMinutes(5));
+
+            holders.getLast().start();
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(5))).isTrue();
+        }
+    }
+
+    /** A false claim in the distant holder's color makes both of its counts find a copy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void distantCopyIsHandedOffToANeighborhoodWithOneCopy(boolean falseClaim) {
+        try (Archive archive = new Archive(8, 150)) {
+            replaceStampKey(archive);
+            SimulatedNode distantHolder = archive.network.getNodes().getLast();
+            Member member = distantHolder.getMember();
+            ChunkKey key = new ChunkKey(member.getLocation() + Long.MIN_VALUE / 8 * 7, 1, 2, 3);
+            StampedChunk chunk = SimulatedCryptography.stampChunk(new SimulatedChunk(key));
+            List<SimulatedNode> replicaSet = archive.listReplicaSet(key).stream()
+                    .sorted(Comparator.comparing(node -> node.getMember().color() == member.color()))
+                    .toList();
+            archive.keys.add(key);
+            replicaSet.getFirst().getChunkStore().putChunk(chunk);
+            if (falseClaim) {
+                ByzantineStorageNode.install(
+                        replicaSet.getLast(),
+                        (query, answer) -> query instanceof StorageQuery.Verify ? KeyState.COMMITTED : answer);
+                archive.network.runFor(Duration.ofSeconds(30));
+            }
+
+            distantHolder.getChunkStore().putChunk(chunk);
+            distantHolder.restart();
+
+            assertThat(archive.runUntilReplicated(Duration.ofHours(1))).isTrue();
         }
     }
 
@@ -129,10 +179,28 @@ class RetiredStampTest {
                     chunk.stamp(),
                     List.of(signAsNewMember(archive, chunk.getKey()), signAsNewMember(archive, chunk.getKey())));
 
-            assertThat(new StampAdmission(verifier, () -> 100).admitsChunk(proven))
+            assertThat(new StampAdmission(verifier, () -> 100, _ -> List.of()).admitsChunk(proven))
                     .isTrue();
-            assertThat(new StampAdmission(verifier, () -> 40_000).admitsChunk(proven))
+            assertThat(new StampAdmission(verifier, () -> 40_000, _ -> List.of()).admitsChunk(proven))
                     .isFalse();
+        }
+    }
+
+    @Test
+    void proofAndListingCountAsTwoHoldersOnlyForDifferentMembers() {
+        try (Archive archive = new Archive(9, 0)) {
+            SimulatedNode signer = archive.network.createNode(Role.VOLUNTEER);
+            Cryptography cryptography = signer.startHost().cryptography();
+            cryptography.setTrustPolicy(createBulletin());
+            StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+            StampedChunk proven = new StampedChunk(
+                    chunk.chunk(), chunk.stamp(), List.of(cryptography.signPossession(chunk.getKey())));
+
+            assertThat(Stream.of(signer, archive.network.createNode(Role.VOLUNTEER))
+                            .map(lister ->
+                                    new StampAdmission(cryptography, () -> 100, _ -> List.of(lister.getMember())))
+                            .map(admission -> admission.admitsChunk(proven)))
+                    .containsExactly(false, true);
         }
     }
 
