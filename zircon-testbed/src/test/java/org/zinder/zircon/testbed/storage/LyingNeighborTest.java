@@ -2,7 +2,6 @@ package org.zinder.zircon.testbed.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,13 +23,10 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
-import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.KeySummary;
-import org.zinder.zircon.core.model.Member;
-import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
-import org.zinder.zircon.core.model.TrustPolicy;
+import org.zinder.zircon.testbed.audit.ForwardingCryptography;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
@@ -155,67 +150,16 @@ class LyingNeighborTest {
         }
     }
 
-    private record ForgingCryptography(Cryptography delegate) implements Cryptography {
+    private static final class ForgingCryptography extends ForwardingCryptography {
         static final Opaque FORGED_STAMP = Opaque.of(new byte[StampedChunk.STAMP_SIZE_BYTES]);
 
-        @Override
-        public Handshake startHandshake() {
-            return delegate.startHandshake();
-        }
-
-        @Override
-        public Opaque endorseOffer(Opaque offer, NodeId exit) {
-            return delegate.endorseOffer(offer, exit);
-        }
-
-        @Override
-        public Opaque signAddress(InetSocketAddress address) {
-            return delegate.signAddress(address);
-        }
-
-        @Override
-        public boolean verifyAddress(Contact contact, Opaque proof) {
-            return delegate.verifyAddress(contact, proof);
-        }
-
-        @Override
-        public @Nullable Acceptance acceptHandshake(Opaque offer) {
-            return delegate.acceptHandshake(offer);
+        ForgingCryptography(Cryptography delegate) {
+            super(delegate);
         }
 
         @Override
         public Opaque createStamp(ChunkKey key) {
             return FORGED_STAMP;
-        }
-
-        @Override
-        public boolean verifyStamp(ChunkKey key, Opaque stamp) {
-            return delegate.verifyStamp(key, stamp);
-        }
-
-        @Override
-        public boolean verifyRetiredStamp(ChunkKey key, Opaque stamp) {
-            return delegate.verifyRetiredStamp(key, stamp);
-        }
-
-        @Override
-        public Opaque signPossession(ChunkKey key) {
-            return delegate.signPossession(key);
-        }
-
-        @Override
-        public @Nullable Member verifyPossession(ChunkKey key, Opaque proof) {
-            return delegate.verifyPossession(key, proof);
-        }
-
-        @Override
-        public void setTrustPolicy(TrustPolicy policy) {
-            delegate.setTrustPolicy(policy);
-        }
-
-        @Override
-        public boolean verifyAuthoritySignature(byte[] message, byte[] signature) {
-            return delegate.verifyAuthoritySignature(message, signature);
         }
     }
 }
