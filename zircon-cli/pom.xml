@@ -57,7 +57,7 @@
                   <transformers>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
-                      <mainClass>org.zinder.zircon.cli.ZirconCommand</mainClass>
+                      <mainClass>org.zinder.zircon.cli.JarMain</mainClass>
                       <manifestEntries>
                         <Implementation-Version>${project.version}</Implementation-Version>
                         <Multi-Release>true</Multi-Release>

@@ -34,6 +34,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.runtime.NodeJvm;
 import org.zinder.zircon.testbed.cluster.Deadline;
 
 /** Runs {@code bin/zircon} with a real JVM, in the layout of a release archive. */
@@ -64,6 +65,7 @@ class LauncherProcessTest {
         Files.createFile(libraries.resolve("node.options"));
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, JarMain.class.getName());
         manifest.getMainAttributes()
                 .put(
                         Attributes.Name.CLASS_PATH,
@@ -100,6 +102,30 @@ class LauncherProcessTest {
         }
         assertThat(workingDirectory).isEmptyDirectory();
         assertThat(readOutput()).doesNotContain(LINK);
+    }
+
+    @Test
+    void crashOfAClusterProcessLeavesNoReport() throws Exception {
+        assertThat(startShell("mkfifo \"$HOME/pipe\"").waitFor()).isZero();
+        Path pipe = archive.resolve("pipe");
+        Process process = startProcess(NodeJvm.createProcessBuilder(
+                List.of(), ZirconCommand.class.getName(), List.of("node", "--invite", pipe.toString())));
+        try (OutputStream _ = Files.newOutputStream(pipe)) {
+            assertThat(startShell("kill -SEGV " + process.pid()).waitFor()).isZero();
+            assertThat(process.waitFor()).isNotZero();
+        }
+        assertThat(readOutput()).contains("SIGSEGV");
+        assertThat(workingDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void jarRunsOnlyWithTheCrashOptionsThatItsRefusalNames() throws Exception {
+        String command = "\"$HOME/runtime/bin/java\" %s -jar \"$HOME/lib/zircon.jar\" --version";
+        String options = "-XX:ErrorFile=/dev/null -XX:-CreateCoredumpOnCrash -XX:-DumpReplayDataOnError";
+
+        assertThat(startShell(command.formatted("")).waitFor()).isEqualTo(2);
+        assertThat(readOutput()).contains(options);
+        assertThat(startShell(command.formatted(options)).waitFor()).isZero();
     }
 
     @Test
@@ -150,8 +176,11 @@ class LauncherProcessTest {
     }
 
     private Process startShell(String script) throws IOException {
-        ProcessBuilder builder = new ProcessBuilder("bash", "-c", script)
-                .directory(workingDirectory.toFile())
+        return startProcess(new ProcessBuilder("bash", "-c", script));
+    }
+
+    private Process startProcess(ProcessBuilder builder) throws IOException {
+        builder.directory(workingDirectory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         archive.resolve("output").toFile()));
