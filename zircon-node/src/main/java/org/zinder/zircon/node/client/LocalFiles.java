@@ -13,12 +13,11 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.identity.PrivateFiles;
+import org.zinder.zircon.node.transfer.ParallelMapper;
 
 /** File system operations of the client. */
 public final class LocalFiles {
@@ -60,13 +59,10 @@ public final class LocalFiles {
     }
 
     static void syncRecursively(Path root) throws IOException {
-        Optional<IOException> failure = listRecursively(root).stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_SYNCS, LocalFiles::trySync))
-                .flatMap(Optional::stream)
-                .findFirst();
-        if (failure.isPresent()) {
-            throw failure.get();
-        }
+        ParallelMapper.mapElements(listRecursively(root), MAX_CONCURRENT_SYNCS, path -> {
+            syncPath(path);
+            return path;
+        });
     }
 
     /** A file name that identifies {@code parts} without revealing them. */
@@ -88,18 +84,13 @@ public final class LocalFiles {
         }
     }
 
-    private static Optional<IOException> trySync(Path path) {
-        try {
-            if (Files.isDirectory(path)) {
-                PrivateFiles.syncDirectory(path);
-            } else {
-                try (FileChannel channel = FileChannel.open(path, WRITE)) {
-                    FileErrors.runWithPath(path, () -> channel.force(true));
-                }
+    private static void syncPath(Path path) throws IOException {
+        if (Files.isDirectory(path)) {
+            PrivateFiles.syncDirectory(path);
+        } else {
+            try (FileChannel channel = FileChannel.open(path, WRITE)) {
+                FileErrors.runWithPath(path, () -> channel.force(true));
             }
-            return Optional.empty();
-        } catch (IOException e) {
-            return Optional.of(e);
         }
     }
 }

@@ -21,6 +21,7 @@ import org.zinder.zircon.core.collection.EditionComparison;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.node.client.SourceFile;
+import org.zinder.zircon.node.transfer.ParallelMapper;
 import org.zinder.zircon.node.transfer.TransferException;
 
 /** Compares an update with its base edition, without sending anything. */

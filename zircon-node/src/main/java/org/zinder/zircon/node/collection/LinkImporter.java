@@ -12,6 +12,7 @@ import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.node.client.DirectoryClient;
+import org.zinder.zircon.node.transfer.ParallelMapper;
 
 /** Turns links into entries that refer to their content. A directory gives one entry for each of its own. */
 final class LinkImporter {

@@ -1,4 +1,4 @@
-package org.zinder.zircon.node.collection;
+package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
 import java.util.Collections;
@@ -10,18 +10,18 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
-import org.zinder.zircon.node.transfer.Blocking;
 
-/** Applies a blocking function to each element of a list on several threads. */
-final class ParallelMapper {
-    interface Mapper<T, R> {
+/** Applies a blocking function to each element of a list on platform threads, since file I/O blocks a carrier. */
+public final class ParallelMapper {
+    public interface Mapper<T, R> {
         R mapElement(T element) throws IOException;
     }
 
     private ParallelMapper() {}
 
     /** The results in the order of {@code elements}. After a failure no further element is started. */
-    static <T, R> List<R> mapElements(List<T> elements, int threadCount, Mapper<T, R> mapper) throws IOException {
+    public static <T, R> List<R> mapElements(List<T> elements, int threadCount, Mapper<T, R> mapper)
+            throws IOException {
         AtomicReferenceArray<R> results = new AtomicReferenceArray<>(elements.size());
         AtomicInteger nextIndex = new AtomicInteger();
         Callable<Boolean> worker = () -> {
@@ -34,9 +34,9 @@ final class ParallelMapper {
                 nextIndex.set(elements.size());
             }
         };
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Future<Boolean> task :
-                    Blocking.await(() -> executor.invokeAll(Collections.nCopies(threadCount, worker)))) {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<Boolean> task : Blocking.await(
+                    () -> executor.invokeAll(Collections.nCopies(Math.min(threadCount, elements.size()), worker)))) {
                 Blocking.await(task::get);
             }
         }
