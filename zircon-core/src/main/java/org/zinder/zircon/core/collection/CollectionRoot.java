@@ -4,6 +4,8 @@ import static org.zinder.zircon.core.file.MalformedContentException.require;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.zinder.zircon.core.file.ContentKind;
+import org.zinder.zircon.core.file.Manifest;
 import org.zinder.zircon.core.table.Compression;
 import org.zinder.zircon.core.table.FieldReader;
 import org.zinder.zircon.core.table.FieldWriter;
@@ -26,6 +28,14 @@ public record CollectionRoot(
     /** New documents are appended, so their table needs no further level to gather scattered changes. */
     public static final CollectionRoot EMPTY = new CollectionRoot(
             DirectoryTotals.ZERO, 0, Table.createEmpty(3), Table.createEmpty(3), Table.createEmpty(1));
+
+    /** Whether {@code manifest} holds a whole collection root as its inline content. */
+    public static boolean isInlineIn(Manifest manifest) {
+        return manifest.getMetadata().kind() == ContentKind.DIRECTORY
+                && manifest.getLayout().isInline()
+                && manifest.getLayout().sizeBytes() > 0
+                && manifest.copyInlineContent(0, 1)[0] == VERSION;
+    }
 
     /** Throws {@link MalformedContentException} unless {@code content} is a valid root. */
     public static CollectionRoot decode(byte[] content) {

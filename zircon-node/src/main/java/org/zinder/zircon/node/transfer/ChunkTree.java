@@ -29,12 +29,19 @@ final class ChunkTree implements AutoCloseable {
     /** Belongs to the node's thread. */
     private @Nullable FileReader reader;
 
-    ChunkTree(ChunkNetwork network, ChunkNetwork.Session session, FileLink link, ReadAheadBudget budget) {
+    /** {@code manifest} is null unless the root of {@code link} is already known. */
+    ChunkTree(
+            ChunkNetwork network,
+            ChunkNetwork.Session session,
+            FileLink link,
+            ReadAheadBudget budget,
+            @Nullable Manifest manifest) {
         this.network = network;
         this.session = session;
         this.link = link;
         this.decoder = new FileDecoder(link);
         this.budget = budget;
+        this.manifest = manifest;
     }
 
     static <T> T awaitValue(Future<ReadResult<T>> future) throws IOException {
@@ -51,7 +58,7 @@ final class ChunkTree implements AutoCloseable {
 
     /** The result is closed with this tree. */
     ChunkTree openInSameSession(FileLink otherLink) {
-        return new ChunkTree(network, session, otherLink, budget);
+        return new ChunkTree(network, session, otherLink, budget, null);
     }
 
     FileLink getLink() {
@@ -62,14 +69,19 @@ final class ChunkTree implements AutoCloseable {
         return decoder;
     }
 
-    /** Fetches the root, unless that has succeeded before. */
+    /** Fetches the root, unless it is known. */
     Manifest getManifest() throws IOException {
         Manifest known = manifest;
         if (known == null) {
-            known = decoder.decodeRoot(awaitValue(submitRead(FileReader::readRoot)));
+            known = fetchManifest();
             manifest = known;
         }
         return known;
+    }
+
+    /** Ignores a root that the constructor received. Throws unless the network has delivered the root to this tree. */
+    Manifest fetchManifest() throws IOException {
+        return decoder.decodeRoot(awaitValue(submitRead(FileReader::readRoot)));
     }
 
     /** Waits for the root only if the link has version 1. */

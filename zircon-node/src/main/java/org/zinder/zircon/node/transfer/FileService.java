@@ -15,13 +15,14 @@ import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLayout;
 import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.Manifest;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.transfer.ReadAheadBudget;
 
 /**
  * Publishes and opens files. A node has one instance, which is thread-safe and whose methods block. All its state
- * belongs to a running request and ends with the last one that uses it ({@code no-traces}).
+ * but the {@link EditionCache} belongs to a running request and ends with the last one that uses it ({@code no-traces}).
  */
 public final class FileService {
     /** Each holds up to 3 MB outside the budget. Further uploads wait for their turn. */
@@ -30,6 +31,7 @@ public final class FileService {
     private record Reference(SharedContent content, int count) {}
 
     private final ChunkNetwork network;
+    private final EditionCache editions = new EditionCache();
     private final NameService names;
     /** Belongs to the node's thread. */
     private final ReadAheadBudget budget;
@@ -46,7 +48,7 @@ public final class FileService {
 
     public FileService(ChunkNetwork network, long memoryBudgetBytes) {
         this.network = network;
-        names = new NameService(network);
+        names = new NameService(network, editions);
         budget = new ReadAheadBudget(System::nanoTime, memoryBudgetBytes);
     }
 
@@ -101,7 +103,9 @@ public final class FileService {
         FileLink link = names.resolveLink(linkOrName);
         SharedContent content = retainContent(link);
         try {
-            return new Publication(content, content.getTree().getManifest(), () -> releaseContent(link));
+            Manifest manifest = content.getTree().getManifest();
+            editions.offerRoot(link, manifest);
+            return new Publication(content, manifest, () -> releaseContent(link));
         } catch (IOException | RuntimeException e) {
             releaseContent(link);
             throw e;
@@ -138,7 +142,8 @@ public final class FileService {
     private synchronized SharedContent retainContent(FileLink link) {
         Reference reference = openLinks.get(link);
         SharedContent content = reference == null
-                ? new SharedContent(new ChunkTree(network, network.openSession(), link, budget))
+                ? new SharedContent(
+                        new ChunkTree(network, network.openSession(), link, budget, editions.findRoot(link)))
                 : reference.content();
         openLinks.put(link, new Reference(content, reference == null ? 1 : reference.count() + 1));
         return content;

@@ -27,11 +27,12 @@ public final class NameService {
     private static final Duration CONTENTION_TIMEOUT = Duration.ofSeconds(45);
 
     private final ChunkNetwork network;
-    private final EditionCache cache = new EditionCache();
+    private final EditionCache cache;
     private final SecureRandom random = new SecureRandom();
 
-    NameService(ChunkNetwork network) {
+    NameService(ChunkNetwork network, EditionCache cache) {
         this.network = network;
+        this.cache = cache;
     }
 
     /** The permanent link of the newest edition if {@code link} is a name, and otherwise {@code link} itself. */

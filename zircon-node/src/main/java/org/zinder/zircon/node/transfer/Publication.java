@@ -177,6 +177,8 @@ public final class Publication implements AutoCloseable {
 
     /** As {@link #check}, for the chunks of up to 500 random bytes. Each is reported as a file of one chunk. */
     public HealthSummary checkSamples(String path, Consumer<FileHealth> onSample) throws IOException {
+        // No sample counts the replicas of a collection's root, so a remembered root would hide its loss.
+        content.getTree().fetchManifest();
         Optional<FileEntry> file = requirePath(path).map(CollectionEntry::file);
         if (file.isPresent()) {
             return new HealthSampler(

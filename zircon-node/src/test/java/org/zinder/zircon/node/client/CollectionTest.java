@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -330,6 +332,45 @@ class CollectionTest extends ClientFixture {
             });
             assertThat(searchPaths(key.getLink(), "", "txt")).containsExactly("new.txt");
         }
+    }
+
+    @Test
+    void rootIsRememberedOnlyForACollectionThatIsTheNewestEditionOfAName() throws IOException {
+        NameKey key = NameKey.generate(new SplittableRandom(1));
+        createFiles("a.txt");
+        FileLink collection = publishInput(null).link();
+        FileLink packed = uploadPath(input).link();
+        assertThat(isRootFetchedBySecondListing(collection)).isTrue();
+
+        client.publishEdition(key, collection);
+        assertThat(isRootFetchedBySecondListing(collection)).isFalse();
+
+        client.publishEdition(key, packed);
+        assertThat(isRootFetchedBySecondListing(collection)).isTrue();
+        assertThat(isRootFetchedBySecondListing(packed)).isTrue();
+    }
+
+    @Test
+    void checkReportsTheLossOfARememberedRoot() throws IOException {
+        createFiles("a.txt");
+        LinkTarget target = new LinkTarget(publishInput(null).link(), "");
+        client.publishEdition(NameKey.generate(new SplittableRandom(1)), target.link());
+        listPaths(target.link());
+        target.link().listRootKeys().forEach(network::removeChunk);
+
+        assertThat(client.check(target, _ -> {}).state()).isEqualTo(HealthState.LOST);
+        assertFailure(Reason.NOT_FOUND, () -> client.checkSamples(target, _ -> {}));
+    }
+
+    private boolean isRootFetchedBySecondListing(FileLink link) throws IOException {
+        List<String> expectedPaths = listPaths(link);
+        Set<ChunkKey> fetchedKeys = ConcurrentHashMap.newKeySet();
+        network.setFetchHandler(key -> {
+            fetchedKeys.add(key);
+            return network.answerFetch(key);
+        });
+        assertThat(listPaths(link)).isEqualTo(expectedPaths).isNotEmpty();
+        return link.listRootKeys().stream().anyMatch(fetchedKeys::contains);
     }
 
     private static ChunkKey getFirstPageKey(Table table) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -155,9 +156,10 @@ public final class CollectionBenchmark {
         return new Sample(itemMillis.getFirst(), itemMillis.getLast(), readFetchedBytes(client) - startBytes);
     }
 
-    /** An upper bound, which counts a chunk for each request, also for a repeated one or one for a name. */
+    /** An upper bound, which counts a chunk for each request, also for a repeated one or one for a name or a decoy. */
     private static long readFetchedBytes(ZirconClient client) throws IOException {
-        return client.getStatus().counters().get("client_attempts") * Chunk.SIZE_BYTES;
+        Map<String, Long> counters = client.getStatus().counters();
+        return (counters.get("client_attempts") + counters.get("client_retries")) * Chunk.SIZE_BYTES;
     }
 
     static long printPercentiles(String label, Stream<? extends Number> samples) {

@@ -26,7 +26,7 @@ class NameFixtureTest {
         for (String line : Files.readAllLines(FIXTURE.resolve("records.txt"))) {
             network.addChunk(Chunk.of(Arrays.copyOf(Base64.getDecoder().decode(line), Chunk.SIZE_BYTES)));
         }
-        NameService names = new NameService(network);
+        NameService names = new NameService(network, new EditionCache());
         List<FileLink> links = Files.readAllLines(FIXTURE.resolve("links.txt")).stream()
                 .map(FileLink::parse)
                 .toList();
