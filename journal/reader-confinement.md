@@ -97,3 +97,35 @@ The guess from the handshake's timing is right in 57% to 59% of cases against a 
 trials, a standard error of 1.5 points. A longer run of one network would not help much, since the trials of one link are
 correlated. The audit now repeats an experiment on new networks until every figure and control is 3.3 standard errors from
 its limit, and fails if 32 runs do not suffice. At 1,000 nodes it stopped at 56.8% of 5,433 trials.
+
+## Committing the color
+
+The first version treated a reader's color as open until a seed answered. Five paths then gave her a second color after a seed of
+known color had her address. Tests in `ConfinementTest` failed for the first four; the fifth was found by reading.
+
+| Path | Change |
+|---|---|
+| `--seed` after a silent listed seed | The color is committed when she selects the seed. |
+| `--seed` that names a listed seed lost that seed's color | An added address takes the listed identity. |
+| A bulletin that removes the silent seed | The seed is no longer dialed, but its color stays. |
+| A listed seed forwards her dial to an honest node of another color, and she takes that color. One member suffices. | She changes color only if the node has signed the dialed address, and only on her first dial ever. |
+| The save was asynchronous, so a crash or a full disk lost the choice | `StateStore.save` has a callback, and the dial waits for it. |
+
+For `--seed` after the commitment there were four options. None has a measurable cost in a normal join, so I chose by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Never dial it | Safe, but users try `--seed` only after a failure, so it would never work for a reader. |
+| Dial it, close a link of another color, and continue | That node has her address and may later see her keys. |
+| Let the user state the color | A typing error would be trusted. |
+| Dial it last, and stop for good if it proves another color | Chosen. Up to 7 seeds share a color, so the usual move of a seed works. |
+
+Stopping needs the signed address too. Otherwise a malicious seed could forward a dial, make her delete her state, and see her keys
+in her next color. An added seed that withholds its proof gains no more than one that stays silent.
+
+A listed color can be wrong only if the operator runs another invite at the seed's address. Refusing to run such a node would close
+that, but the 0.1.0 manual starts seeds with arbitrary invites, and a node behind a host name or NAT cannot tell that it is a seed.
+
+The sole seed that forwards three joiners remains. A vote by two different seeds would stop it, but no node could sign while
+all seeds but one are down. Proofs that expire need a wall clock. A joiner that reaches the network through one member only has no observation that
+separates that member from its own NAT.

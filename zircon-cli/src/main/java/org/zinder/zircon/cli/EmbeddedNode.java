@@ -11,6 +11,7 @@ import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.config.SystemPaths;
+import org.zinder.zircon.node.runtime.StatusReport;
 import org.zinder.zircon.node.runtime.ZirconNode;
 
 /** A node that lives until the command's process exits. */
@@ -52,18 +53,22 @@ final class EmbeddedNode {
     private static void waitForFirstTunnel(ZirconNode node, Path statePath) throws InterruptedException {
         long startNanos = System.nanoTime();
         while (node.getTunnelCount() == 0) {
-            if (node.getStatus().problems().stream()
-                    .anyMatch(problem -> problem.code().equals("invite_revoked"))) {
-                throw new CommandException(
-                        ExitCode.FAILURE, "the network's authority has revoked this invite; ask for a new one");
+            for (StatusReport.Problem problem : node.getStatus().problems()) {
+                if (problem.code().equals("invite_revoked")) {
+                    throw new CommandException(
+                            ExitCode.FAILURE, "the network's authority has revoked this invite; ask for a new one");
+                }
+                if (problem.code().equals("color_conflict")) {
+                    throw new CommandException(ExitCode.FAILURE, statePath + ": " + problem.message());
+                }
             }
             if (System.nanoTime() - startNanos > JOIN_TIMEOUT.toNanos()) {
                 throw new CommandException(
                         ExitCode.RETRY_LATER,
                         "retry later: could not join the invite's network within " + JOIN_TIMEOUT.toSeconds()
-                                + " s. If the seeds have moved, add --seed HOST:PORT. If it persists while you are online,"
-                                + " delete " + statePath
-                                + " to try other seeds, which shows your address to more nodes");
+                                + " s. If the seeds have moved, get a new invite or add --seed HOST:PORT."
+                                + " To try the seeds of another color, change to another internet address and delete "
+                                + statePath + "; at this address, the former seeds could see what you read");
             }
             Thread.sleep(POLL_INTERVAL);
         }

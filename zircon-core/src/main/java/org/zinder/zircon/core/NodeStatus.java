@@ -13,6 +13,7 @@ import org.zinder.zircon.core.storage.StorageStatus;
  * @param ready whether the node has tunnels to fetch through and, on the ring, has synced
  * @param networkIntact the result of the size test
  * @param inviteConflict whether another running node uses this node's invite
+ * @param colorConflict whether seeds of two colors have this reader's address, so that she no longer reads
  * @param counters monotonic event counts by snake_case name
  */
 public record NodeStatus(
@@ -25,6 +26,7 @@ public record NodeStatus(
         int networkSize,
         boolean networkIntact,
         boolean inviteConflict,
+        boolean colorConflict,
         MembershipStatus membership,
         StorageStatus storage,
         Map<String, Long> counters) {

@@ -145,6 +145,7 @@ public final class ProtocolNode {
                 ring.getNetworkSize(),
                 ring.isNetworkIntact(),
                 peers.hasInviteConflict(),
+                peers.hasColorConflict(),
                 bulletins.getStatus(),
                 storageStatus,
                 counters.toMap());
@@ -164,15 +165,21 @@ public final class ProtocolNode {
     }
 
     private void saveState() {
+        saveState(() -> {});
+    }
+
+    private void saveState(Runnable onDurable) {
         savedSizeHistory = ring.getSizeHistory();
         host.stateStore()
-                .save(new StateStore.SavedState(
-                        peers.getSelf().color(),
-                        ring.getEntrySeed(),
-                        tunnels.listGuardSample(),
-                        ring.listKnownPeers(),
-                        savedSizeHistory,
-                        bulletins.findEncodedBulletin()));
+                .save(
+                        new StateStore.SavedState(
+                                peers.getSelf().color(),
+                                ring.getEntrySeed(),
+                                tunnels.listGuardSample(),
+                                ring.listKnownPeers(),
+                                savedSizeHistory,
+                                bulletins.findEncodedBulletin()),
+                        onDurable);
         saveAlarm.runWithin(SAVE_INTERVAL);
     }
 
@@ -267,8 +274,8 @@ public final class ProtocolNode {
         }
 
         @Override
-        public void onEntrySeedChanged() {
-            saveAlarm.runWithin(0);
+        public void saveState(Runnable onDurable) {
+            ProtocolNode.this.saveState(onDurable);
         }
 
         @Override

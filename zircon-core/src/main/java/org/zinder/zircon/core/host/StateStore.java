@@ -14,8 +14,16 @@ public interface StateStore {
     @Nullable
     SavedState load();
 
-    /** Replaces the state atomically, without blocking the caller. A crash may lose the latest calls. */
-    void save(SavedState state);
+    /**
+     * Replaces the state atomically, without blocking the caller. {@code onDurable} runs on the node's thread, possibly
+     * inside this call, once {@code state} or a later one survives a crash. It does not run if the write fails.
+     */
+    void save(SavedState state, Runnable onDurable);
+
+    /** A crash may lose the latest calls. */
+    default void save(SavedState state) {
+        save(state, () -> {});
+    }
 
     /** {@code failureCount} counts the half hours and the starts in which the guard was unreachable, since its last link. */
     record SavedGuard(Contact contact, int failureCount) {}
@@ -35,5 +43,10 @@ public interface StateStore {
             List<SavedGuard> guards,
             List<Contact> knownPeers,
             SizeHistory sizeHistory,
-            @Nullable Opaque bulletin) {}
+            @Nullable Opaque bulletin) {
+        /** A seed of another color that has a reader's address replaces her {@code entrySeed}. */
+        public boolean hasColorConflict() {
+            return entrySeed != null && !entrySeed.hasColor(color);
+        }
+    }
 }

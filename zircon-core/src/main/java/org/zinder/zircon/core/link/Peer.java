@@ -291,7 +291,9 @@ public final class Peer implements Neighbor, Link.Listener {
                 link.setRemoteUplink(received.uplinkBytesPerSecond());
                 updateMonitoring();
                 contact = null;
-                hasRingPosition = received.reachability() != Reachability.NONE && member.role() != Role.READER;
+                hasRingPosition = received.reachability() != Reachability.NONE
+                        && member.role() != Role.READER
+                        && !table.isOutsideOwnColor(member);
                 table.handleStatus(this, received, first);
             }
             case ContactNotice received -> {
@@ -343,7 +345,7 @@ public final class Peer implements Neighbor, Link.Listener {
         return openedAtNanos;
     }
 
-    InetSocketAddress getRemoteAddress() {
+    public InetSocketAddress getRemoteAddress() {
         return link.getRemoteAddress();
     }
 

@@ -54,6 +54,7 @@ public final class PeerTable {
     private Member self;
     private boolean confined;
     private boolean colorPending;
+    private boolean colorConflict;
     private Reachability reachability = Reachability.NONE;
 
     /** The result of the last vote if nobody has dissented since. Every lookup answer needs it. */
@@ -116,6 +117,16 @@ public final class PeerTable {
     public void setReaderColor(Color color, boolean pending) {
         self = new Member(self.id(), self.role(), color);
         colorPending = pending;
+    }
+
+    /** Closes all present and future links of a reader whose address nodes of two colors have. */
+    public void markColorConflict() {
+        colorConflict = true;
+        confine(List.of());
+    }
+
+    public boolean hasColorConflict() {
+        return colorConflict;
     }
 
     public Member getSelf() {
@@ -289,7 +300,15 @@ public final class PeerTable {
 
     private boolean isAdmissible(Link link) {
         Member remote = link.getRemoteMember();
-        return !confined || (remote.role() != Role.READER && (colorPending || remote.color() == self.color()));
+        return !confined
+                || (!colorConflict
+                        && remote.role() != Role.READER
+                        && (self.role() == Role.READER || !isOutsideOwnColor(remote)));
+    }
+
+    /** A reader uses a link to such a member only to check its address, so it never counts as a ring node. */
+    boolean isOutsideOwnColor(Member remote) {
+        return confined && !colorPending && remote.color() != self.color();
     }
 
     private Peer addPeer(Link link, boolean outbound) {

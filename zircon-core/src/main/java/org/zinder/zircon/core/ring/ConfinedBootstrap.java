@@ -1,6 +1,5 @@
 package org.zinder.zircon.core.ring;
 
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
@@ -18,7 +18,6 @@ import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.PeerStatus;
-import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Seed;
@@ -27,7 +26,7 @@ import org.zinder.zircon.core.support.Backoff;
 
 /**
  * Finds the network for a node that may contact its own color only ({@code unlinkable}). Seeds of unknown color
- * are dialed one at a time. A new reader takes the color of the first that answers, and afterwards
+ * are dialed one at a time. A new reader takes a {@link ReaderColor} from her first seed, and afterwards
  * needs a seed only while her guards are silent.
  */
 final class ConfinedBootstrap {
@@ -49,43 +48,48 @@ final class ConfinedBootstrap {
     private final PeerTable peers;
     private final Dialer dialer;
     private final SeedList seeds;
-    private final Runnable stateListener;
+    private final GuardDirectory directory;
+    private final ReaderColor readerColor;
     private final Alarm alarm;
     private final Backoff backoff;
     private final KnownPeers verifiedPeers = new KnownPeers();
     private final Set<Seed> retriedSeeds = new HashSet<>(0);
-    private @Nullable Seed entrySeed;
-    private boolean colorPending;
+
+    /** Whether this node is a reader that has never had a link to her own color. */
+    private boolean newReader;
+
     private int openSeedDialCount;
     private @Nullable Member respondingSeed;
     private int failedRoundCount;
 
-    /** {@code stateListener} runs after a change of {@link #getEntrySeed}. */
-    ConfinedBootstrap(Host host, PeerTable peers, Dialer dialer, SeedList seeds, Runnable stateListener) {
+    /** {@code stateSaver} saves the node's state, and runs its argument once that is durable. */
+    ConfinedBootstrap(
+            Host host,
+            PeerTable peers,
+            Dialer dialer,
+            SeedList seeds,
+            GuardDirectory directory,
+            Consumer<Runnable> stateSaver) {
         this.host = host;
         this.peers = peers;
         this.dialer = dialer;
         this.seeds = seeds;
-        this.stateListener = stateListener;
+        this.directory = directory;
+        this.readerColor = new ReaderColor(peers, stateSaver);
         this.alarm = new Alarm(host.scheduler(), this::runRound);
         this.backoff = new Backoff(MIN_ROUND_INTERVAL, Bootstrap.MAX_ISOLATED_INTERVAL, host.random());
     }
 
     void startAsReader(StateStore.SavedState state) {
-        entrySeed = state.entrySeed();
         state.knownPeers().reversed().forEach(this::rememberVerified);
-        colorPending = state.guards().isEmpty() && listVerified().isEmpty();
-        if (!colorPending) {
-            alarm.runWithin(state.guards().isEmpty() ? Duration.ZERO : MIN_ROUND_INTERVAL);
-            return;
-        }
-        applyEntryColor();
-        runRound();
+        newReader = state.guards().isEmpty() && listVerified().isEmpty();
+        readerColor.restoreState(state, !newReader);
+        alarm.runWithin(state.guards().isEmpty() ? Duration.ZERO : MIN_ROUND_INTERVAL);
     }
 
     @Nullable
     Seed getEntrySeed() {
-        return entrySeed;
+        return readerColor.getEntrySeed();
     }
 
     void rememberVerified(Contact contact) {
@@ -99,7 +103,7 @@ final class ConfinedBootstrap {
     }
 
     void onPeerChanged(Peer peer) {
-        if (entrySeed == null && colorPending) {
+        if (!readerColor.isCommitted()) {
             respondingSeed = peer.getMember();
         }
         if (peers.isConfined() && !peer.isOnRing() && failedRoundCount == 0) {
@@ -109,16 +113,18 @@ final class ConfinedBootstrap {
 
     private void runRound() {
         if (!peers.isConfined()
+                || peers.hasColorConflict()
                 || peers.getPeers().stream().filter(Peer::isOnRing).count() >= MIN_PEER_COUNT) {
             failedRoundCount = 0;
             backoff.reset();
             return;
         }
-        if (openSeedDialCount == 0) {
-            updateEntrySeed();
-            List<Seed> candidates = new ArrayList<>(listDialableSeeds());
-            Collections.shuffle(candidates, host.random());
-            dialSeeds(new ArrayDeque<>(candidates), 1);
+        if (newReader) {
+            selectEntrySeed();
+            // A silent seed has her address too, so its color must be on disk before the first datagram.
+            readerColor.saveState(this::startSeedDials);
+        } else {
+            startSeedDials();
         }
         // The entry seed has this node's address already, and the other known peers do not.
         if (failedRoundCount++ > 0) {
@@ -129,26 +135,40 @@ final class ConfinedBootstrap {
         alarm.runWithin(MIN_ROUND_INTERVAL.plus(backoff.nextDelay()));
     }
 
-    private void updateEntrySeed() {
-        if (entrySeed != null && seeds.isObsolete(entrySeed, colorPending)) {
-            entrySeed = null;
-        }
-        List<Seed> identified = seeds.getEntryCandidates().stream()
+    private void selectEntrySeed() {
+        List<Seed> identified = seeds.listEntryCandidates().stream()
                 .filter(seed -> seed.identity() != null)
                 .toList();
-        if (colorPending && entrySeed == null && !identified.isEmpty()) {
-            // A silent seed has her address too, so the choice must outlast this process.
-            entrySeed = identified.get(host.random().nextInt(identified.size()));
-            applyEntryColor();
+        if (!readerColor.isCommitted() && openSeedDialCount == 0 && !identified.isEmpty()) {
+            readerColor.commitToSeed(identified.get(host.random().nextInt(identified.size())));
         }
     }
 
+    private void startSeedDials() {
+        if (openSeedDialCount > 0) {
+            return;
+        }
+        List<Seed> candidates =
+                new ArrayList<>(readerColor.isCommitted() ? listSeedsOfOwnColor() : seeds.listEntryCandidates());
+        Collections.shuffle(candidates, host.random());
+        if (!readerColor.isCommitted()) {
+            // A bulletin may have identified some since the round began.
+            candidates.removeIf(seed -> seed.identity() != null);
+        } else if (newReader && seeds.hasAddedSeeds()) {
+            // These come last, because one that has another color stops her.
+            seeds.listEntryCandidates().stream()
+                    .filter(seed -> seed.identity() == null)
+                    .forEach(candidates::add);
+        }
+        dialSeeds(new ArrayDeque<>(candidates), 1);
+    }
+
     /** If another member than the listed one answered at the entry seed, the other listed colors may be wrong too. */
-    private List<Seed> listDialableSeeds() {
+    private List<Seed> listSeedsOfOwnColor() {
         Stream<Seed> ofOwnColor = seeds.getAuthoritySeeds().stream()
                 .filter(seed -> seed.hasColor(peers.getSelf().color()));
-        if (!(entrySeed instanceof Seed entry)) {
-            return colorPending ? seeds.getEntryCandidates() : ofOwnColor.toList();
+        if (!(getEntrySeed() instanceof Seed entry) || seeds.isObsolete(entry)) {
+            return ofOwnColor.toList();
         }
         boolean contradicted = seeds.getAuthoritySeeds().stream()
                 .anyMatch(seed ->
@@ -159,28 +179,26 @@ final class ConfinedBootstrap {
     }
 
     private void dialSeeds(Deque<Seed> candidates, int count) {
-        for (int index = 0; index < count && !candidates.isEmpty(); index++) {
+        for (int index = 0; index < count && canDialNextSeed(candidates); index++) {
             Seed seed = candidates.removeFirst();
-            Cancellable hedge = host.scheduler()
-                    .schedule(
-                            SEED_HEDGE_DELAY,
-                            () -> dialSeeds(candidates, seed.identity() == null ? 0 : HEDGED_SEED_COUNT));
+            Cancellable hedge =
+                    host.scheduler().schedule(SEED_HEDGE_DELAY, () -> dialSeeds(candidates, HEDGED_SEED_COUNT));
             openSeedDialCount++;
+            readerColor.onSeedDialed();
             dialer.dial(seed.address(), peer -> {
                 openSeedDialCount--;
                 hedge.cancel();
-                if (peer == null && colorPending && entrySeed != null && retriedSeeds.add(seed)) {
+                if (peer == null && newReader && seed.identity() != null && retriedSeeds.add(seed)) {
                     // A handshake can time out on a lossy link, and the next round waits for the dials to dead seeds.
                     candidates.addLast(seed);
                 }
                 if (peer != null) {
                     candidates.clear();
-                    onSeedLinked(seed.address(), peer);
-                } else if (entrySeed == null && respondingSeed != null) {
+                    onSeedLinked(new Seed(seed.address(), Seed.Identity.of(peer.getMember())), peer);
+                } else if (!readerColor.isCommitted() && respondingSeed != null) {
                     // The link closed before the seed's status arrived, but the seed was not silent.
                     candidates.clear();
-                    entrySeed = new Seed(seed.address(), Seed.Identity.of(respondingSeed));
-                    applyEntryColor();
+                    readerColor.commitToSeed(new Seed(seed.address(), Seed.Identity.of(respondingSeed)));
                 } else {
                     dialSeeds(candidates, 1);
                 }
@@ -188,23 +206,35 @@ final class ConfinedBootstrap {
         }
     }
 
-    private void onSeedLinked(InetSocketAddress address, Peer peer) {
-        if (colorPending) {
-            colorPending = false;
-            entrySeed = new Seed(address, Seed.Identity.of(peer.getMember()));
-            applyEntryColor();
+    private boolean canDialNextSeed(Deque<Seed> candidates) {
+        return candidates.peekFirst() instanceof Seed next && (next.identity() != null || openSeedDialCount == 0);
+    }
+
+    private void onSeedLinked(Seed seed, Peer peer) {
+        if (readerColor.isCommitted() && !seed.hasColor(peers.getSelf().color())) {
+            checkSeedOfOtherColor(seed, peer);
+            return;
+        }
+        if (newReader) {
+            newReader = false;
+            readerColor.commitToSeed(seed);
             rememberVerified(peer.getContact());
             failedRoundCount = 0;
         }
         holdEntryLink(peer);
     }
 
-    private void applyEntryColor() {
-        Color color = entrySeed != null && entrySeed.identity() instanceof Seed.Identity identity
-                ? identity.color()
-                : peers.getSelf().color();
-        peers.setReaderColor(color, colorPending);
-        stateListener.run();
+    /** Without a signed address, a malicious seed may be forwarding her datagrams to move her out of its own color. */
+    private void checkSeedOfOtherColor(Seed seed, Peer peer) {
+        openSeedDialCount++;
+        directory.verifyLinkAddress(peer, verified -> {
+            openSeedDialCount--;
+            peer.close();
+            if (verified) {
+                readerColor.onOtherColorProved(seed);
+                alarm.runWithin(0);
+            }
+        });
     }
 
     private void holdEntryLink(@Nullable Peer peer) {

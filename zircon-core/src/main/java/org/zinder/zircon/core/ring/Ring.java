@@ -40,7 +40,8 @@ public final class Ring implements RingView {
         /** A volunteer has a result of its reachability test. If {@code unreachable}, it stays off the ring. */
         void onReachabilityTested(boolean unreachable);
 
-        void onEntrySeedChanged();
+        /** Saves the node's state, and runs {@code onDurable} once it is on disk. */
+        void saveState(Runnable onDurable);
     }
 
     public Ring(
@@ -58,9 +59,9 @@ public final class Ring implements RingView {
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
         this.bootstrap =
                 new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, networkSize::isIntact);
-        this.confinedBootstrap = new ConfinedBootstrap(host, peers, dialer, seeds, listener::onEntrySeedChanged);
         this.ownContact = new OwnContact(host, peers);
-        this.guardDirectory = new GuardDirectory(host, peers, router, confinedBootstrap::rememberVerified);
+        this.guardDirectory = new GuardDirectory(host, peers, router, this::rememberVerified);
+        this.confinedBootstrap = new ConfinedBootstrap(host, peers, dialer, seeds, guardDirectory, listener::saveState);
         TesterSelector testers =
                 new TesterSelector(host, peers, dialer, router, guardDirectory, ringLinks::checkOwnContact);
         this.reachabilityCheck = new ReachabilityCheck(host, peers, dialer, testers, this::onReachabilityChanged);
@@ -158,6 +159,10 @@ public final class Ring implements RingView {
     @Override
     public boolean isNetworkIntact() {
         return networkSize.isIntact();
+    }
+
+    private void rememberVerified(Contact contact) {
+        confinedBootstrap.rememberVerified(contact);
     }
 
     private void rememberLostNeighbor(Contact contact) {

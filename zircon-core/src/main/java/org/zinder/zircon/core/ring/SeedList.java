@@ -43,15 +43,19 @@ public final class SeedList {
     }
 
     /** The seeds that a reader without a color chooses from. A user adds seeds because the others are gone. */
-    List<Seed> getEntryCandidates() {
-        return hasAddedSeeds() ? addedSeeds : authoritySeeds;
+    List<Seed> listEntryCandidates() {
+        return hasAddedSeeds() ? addedSeeds.stream().map(this::identifySeed).toList() : authoritySeeds;
     }
 
-    /** Whether a reader must give up {@code entrySeed}. {@code isSilent} means that it has never answered her. */
-    boolean isObsolete(Seed entrySeed, boolean isSilent) {
-        if (isSilent && hasAddedSeeds()) {
-            return !addedSeeds.contains(new Seed(entrySeed.address(), null));
-        }
+    private Seed identifySeed(Seed added) {
+        return authoritySeeds.stream()
+                .filter(listed -> listed.address().equals(added.address()))
+                .findFirst()
+                .orElse(added);
+    }
+
+    /** Whether a bulletin has removed or revoked {@code entrySeed}. */
+    boolean isObsolete(Seed entrySeed) {
         return bulletinPolicy != null
                 && (!listAddresses().contains(entrySeed.address())
                         || (entrySeed.identity() instanceof Seed.Identity identity

@@ -23,6 +23,11 @@ enum Diagnosis {
             "error",
             "Another running node uses the same invite. Each node needs its own: stop one of them or ask for a new"
                     + " invite."),
+    COLOR_CONFLICT(
+            "error",
+            "Seeds of two colors have this reader's address, so one of them could see what she reads, and she has stopped."
+                    + " Either --seed named a node of another color, or a seed does not run with its own invite. Change"
+                    + " to another internet address, and then delete the saved state."),
     NO_PEERS(
             "error",
             "No seed or known peer answers. Either this machine is offline, a firewall blocks outgoing UDP, the seeds"
@@ -99,7 +104,8 @@ enum Diagnosis {
             case STAMP_KEY_REPLACED ->
                 status.membership().stampKeyReplaced() && !status.membership().revoked();
             case INVITE_CONFLICT -> status.inviteConflict();
-            case NO_PEERS -> !hasLinks && !isNew && !status.membership().revoked();
+            case COLOR_CONFLICT -> status.colorConflict();
+            case NO_PEERS -> !hasLinks && !isNew && !status.membership().revoked() && !status.colorConflict();
             case CUT_OFF -> isSettled && !status.networkIntact() && status.networkSize() > 0;
             case DISK_ERROR -> disk.failing();
             case UNREADABLE_CHUNKS -> disk.unreadableSlotCount() > 0;

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +48,10 @@ final class FileStateStore implements StateStore, AutoCloseable {
     private final Executor diskExecutor;
     private final StateWriter writer;
     private final @Nullable SavedState initialState;
-    private final AtomicReference<@Nullable SavedState> unwrittenState = new AtomicReference<>();
+    private final AtomicReference<@Nullable PendingWrite> pendingWrite = new AtomicReference<>();
+    private volatile Executor callbackExecutor = Runnable::run;
+
+    private record PendingWrite(SavedState state, List<Runnable> callbacks) {}
 
     /** Replaces the file's contents. */
     interface StateWriter {
@@ -114,9 +118,19 @@ final class FileStateStore implements StateStore, AutoCloseable {
         return initialState;
     }
 
+    /** {@code executor} runs the callbacks of {@link #save(SavedState, Runnable)}, in place of the disk thread. */
+    void setCallbackExecutor(Executor executor) {
+        callbackExecutor = executor;
+    }
+
     @Override
-    public void save(SavedState state) {
-        if (unwrittenState.getAndSet(state) == null) {
+    public void save(SavedState state, Runnable onDurable) {
+        PendingWrite replaced = pendingWrite.getAndUpdate(previous -> {
+            List<Runnable> callbacks = new ArrayList<>(previous == null ? List.of() : previous.callbacks());
+            callbacks.add(onDurable);
+            return new PendingWrite(state, callbacks);
+        });
+        if (replaced == null) {
             diskExecutor.execute(this::writeLatestState);
         }
     }
@@ -128,12 +142,13 @@ final class FileStateStore implements StateStore, AutoCloseable {
     }
 
     private synchronized void writeLatestState() {
-        SavedState state = unwrittenState.getAndSet(null);
-        if (state == null) {
+        PendingWrite write = pendingWrite.getAndSet(null);
+        if (write == null) {
             return;
         }
         try {
-            writer.writeState(state);
+            writer.writeState(write.state());
+            write.callbacks().forEach(callbackExecutor::execute);
         } catch (IOException exception) {
             LOG.warn("Cannot write {}: {}", file, exception.toString());
         }

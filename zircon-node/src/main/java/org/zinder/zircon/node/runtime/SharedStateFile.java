@@ -58,17 +58,16 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
         return store;
     }
 
-    /** Keeps the guards that other commands have added since this one started. */
+    /** Keeps the guards and the color conflict that other commands have added since this one started. */
     @Override
     public synchronized void writeState(StateStore.SavedState state) throws IOException {
         acquireLock();
         try {
             recordOwnGuards(state);
-            List<StateStore.SavedGuard> stored =
-                    Files.exists(file) ? FileStateStore.readState(file).guards() : List.of();
+            StateStore.SavedState stored = Files.exists(file) ? FileStateStore.readState(file) : state;
             List<StateStore.SavedGuard> merged = Stream.concat(
                             state.guards().stream(),
-                            stored.stream()
+                            stored.guards().stream()
                                     .filter(guard -> !ownGuardIds.contains(
                                             guard.contact().id())))
                     .toList();
@@ -76,7 +75,7 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
                     file,
                     new StateStore.SavedState(
                             state.color(),
-                            state.entrySeed(),
+                            stored.hasColorConflict() ? stored.entrySeed() : state.entrySeed(),
                             merged,
                             state.knownPeers(),
                             state.sizeHistory(),

@@ -53,6 +53,7 @@ public final class ZirconNode implements AutoCloseable {
         loop = new NodeLoop(threads.selectEventLoop());
 
         FileStateStore stateStore = files.stateStore();
+        stateStore.setCallbackExecutor(loop);
         stateStore.verifyBulletin(invite.getCredentials().getAuthorityKey());
         ChunkStore chunkStore = role == Role.READER
                 ? new EmptyChunkStore(loop)

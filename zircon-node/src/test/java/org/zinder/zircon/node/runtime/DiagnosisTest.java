@@ -35,6 +35,7 @@ class DiagnosisTest {
             PUBLISHER, 60,  0,   0, NONE,   revoked,   invite_revoked
             PUBLISHER, 60, 30, 100, DIRECT, old-key,   stamp_key_replaced
             PUBLISHER, 60, 30, 100, DIRECT, conflict,  invite_conflict
+            READER,    60,  0,   0, NONE,   colors,    color_conflict
             PUBLISHER, 60, 30, 100, DIRECT, no-tunnel, no_tunnels
             """)
     void reportsOnlyTheProblemThatApplies(
@@ -55,6 +56,7 @@ class DiagnosisTest {
                 networkSize,
                 !condition.equals("cut"),
                 condition.equals("conflict"),
+                condition.equals("colors"),
                 new MembershipStatus(
                         1, condition.equals("revoked"), condition.equals("old-key") || condition.equals("revoked")),
                 new StorageStatus(

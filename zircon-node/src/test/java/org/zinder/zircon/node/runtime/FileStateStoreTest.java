@@ -78,6 +78,41 @@ class FileStateStoreTest {
     }
 
     @Test
+    void sharedFileKeepsTheColorConflictOfAnotherCommand() throws IOException {
+        Invite invite = Fixtures.readInvite();
+        Seed redSeed = new Seed(GUARD.address(), new Seed.Identity(new NodeId(3, 4), Color.RED));
+        try (SharedStateFile first = new SharedStateFile(directory, invite);
+                SharedStateFile second = new SharedStateFile(directory, invite)) {
+            FileStateStore firstStore = first.openStore(Runnable::run);
+            firstStore.save(createState(1));
+            second.openStore(Runnable::run)
+                    .save(new SavedState(
+                            Color.BLUE, redSeed, createState(1).guards(), List.of(), SizeHistory.UNKNOWN, null));
+            firstStore.save(createState(1));
+
+            assertThat(second.openStore(Runnable::run).load().hasColorConflict())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void callbacksRunOnlyAfterASuccessfulWrite() throws IOException {
+        Path file = directory.resolve("missing").resolve("state.json");
+        List<Runnable> queuedWrites = new ArrayList<>();
+        List<String> completedSaves = new ArrayList<>();
+        FileStateStore store = new FileStateStore(file, queuedWrites::add);
+        store.save(createState(1), () -> completedSaves.add("failed"));
+        queuedWrites.removeFirst().run();
+        Files.createDirectory(file.getParent());
+        store.save(createState(2), () -> completedSaves.add("collapsed"));
+        store.save(createState(3), () -> completedSaves.add("latest"));
+        assertThat(completedSaves).isEmpty();
+
+        queuedWrites.removeFirst().run();
+        assertThat(completedSaves).containsExactly("collapsed", "latest");
+    }
+
+    @Test
     void savesCollapseAndCloseWritesTheLatest() throws IOException {
         Path file = directory.resolve("state.json");
         Contact ipv6Peer = new Contact(new NodeId(1, 2), Color.RED, Addresses.parse("[::1]:9"), 5, true);

@@ -299,8 +299,9 @@ public final class SimulatedNode {
         }
 
         @Override
-        public void save(SavedState state) {
+        public void save(SavedState state, Runnable onDurable) {
             this.state = state;
+            onDurable.run();
         }
     }
 }

@@ -103,7 +103,11 @@ class BulletinTest {
                     .map(network::createNode)
                     .toList();
             for (SimulatedNode joiner : joiners) {
-                joiner.setIdentifiedSeeds(oldSeeds);
+                joiner.setIdentifiedSeeds(oldSeeds.stream()
+                        .filter(seed -> joiner.getMember().role() != Role.READER
+                                || seed.getMember().color()
+                                        == newSeed.getMember().color())
+                        .toList());
                 joiner.start();
             }
             network.runFor(SPREAD_TIMEOUT);

@@ -1,21 +1,26 @@
 package org.zinder.zircon.testbed.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.simulation.SimulatedCryptography.signBulletin;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
@@ -106,6 +111,105 @@ class ConfinementTest {
         reader.setIdentifiedSeeds(getNodes(0, 1, 2, 3, 4, 5, 6, 7));
         restartAndJoin(reader);
         assertThat(contacted).allMatch(node -> node.getMember().color().getIndex() == selectedIndex);
+    }
+
+    @Test
+    void newReaderDialsNoSeedBeforeItsColorIsDurable() {
+        Map<Runnable, Color> savedColorByCallback = new LinkedHashMap<>();
+        StateStore slowStore = new StateStore() {
+            @Override
+            public SavedState load() {
+                return null;
+            }
+
+            @Override
+            public void save(SavedState state, Runnable onDurable) {
+                savedColorByCallback.put(onDurable, state.entrySeed().identity().color());
+            }
+        };
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(2));
+        reader.setHostWrapper(host -> new Host(
+                host.scheduler(), host.random(), host.transport(), host.cryptography(), host.chunkStore(), slowStore));
+        reader.start();
+        network.runFor(JOIN_TIME);
+        assertThat(Networks.getStatus(reader).counters()).containsEntry("dials", 0L);
+        assertThat(savedColorByCallback.values()).containsOnly(Color.BLUE);
+
+        List.copyOf(savedColorByCallback.keySet()).forEach(Runnable::run);
+        network.runFor(JOIN_TIME);
+        assertThat(Networks.getStatus(reader).ready()).isTrue();
+    }
+
+    @Test
+    void addedSeedOfAnotherColorThanASilentSeedStopsTheReader() {
+        SimulatedNode reader = startReaderWithSilentSeed();
+        setAddedSeed(5);
+        reader.restart();
+        network.runFor(JOIN_TIME);
+        assertStoppedWithColor(reader, Color.RED);
+
+        network.setSettingsOperator(settings -> settings);
+        reader.setIdentifiedSeeds(getNodes(4));
+        reader.restart();
+        network.runFor(JOIN_TIME);
+        assertStoppedWithColor(reader, Color.RED);
+    }
+
+    @Test
+    void addedSeedOfTheColorOfASilentSeedAdmitsTheReader() {
+        SimulatedNode reader = startReaderWithSilentSeed();
+        setAddedSeed(4);
+        restartAndJoin(reader);
+
+        assertThat(contacted).allMatch(node -> node.getMember().color() == Color.RED);
+    }
+
+    @Test
+    void addedSeedKeepsTheColorThatTheInviteGivesIt() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0, 1, 2, 3));
+        getNodes(1).forEach(SimulatedNode::crash);
+        for (int addedIndex : List.of(1, 2)) {
+            setAddedSeed(addedIndex);
+            reader.restart();
+            network.runFor(JOIN_TIME);
+        }
+
+        assertThat(contacted).isEmpty();
+        assertThat(Networks.getStatus(reader).color().getIndex()).isOne();
+    }
+
+    @Test
+    void bulletinThatReplacesASilentSeedDoesNotChangeTheColor() {
+        SimulatedNode reader = startReaderWithSilentSeed();
+        Bulletin bulletin = Bulletin.INITIAL;
+        for (SimulatedNode seed : getNodes(5, 4)) {
+            bulletin = bulletin.createSuccessor()
+                    .withSeeds(List.of(new Seed(seed.getAddress(), Seed.Identity.of(seed.getMember()))));
+            reader.getProtocolNode().offerBulletin(signBulletin(bulletin));
+            network.runFor(Duration.ofMinutes(2));
+        }
+
+        assertThat(Networks.getStatus(reader).ready()).isTrue();
+        assertThat(contacted).allMatch(node -> node.getMember().color() == Color.RED);
+    }
+
+    @Test
+    void seedThatForwardsTheDialToAnotherColorDoesNotChangeTheColor() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0));
+        reader.setHostWrapper(host -> ForwardedDials.wrapHost(
+                host,
+                network.getNodes().get(0).getAddress(),
+                network.getNodes().get(5).getAddress()));
+        reader.start();
+        network.runFor(JOIN_TIME);
+        assertThat(contacted).hasSameElementsAs(getNodes(5));
+
+        reader.setIdentifiedSeeds(getNodes(0, 4));
+        restartAndJoin(reader);
+        assertThat(Networks.getStatus(reader).color()).isEqualTo(Color.RED);
     }
 
     /** The operator has not run the seeds with their own invites. */
@@ -229,6 +333,27 @@ class ConfinementTest {
         network.runUntilReady(Networks.JOIN_TIMEOUT);
 
         assertThat(signedAddresses).containsExactly(joiner.getAddress());
+    }
+
+    private SimulatedNode startReaderWithSilentSeed() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0));
+        getNodes(0).forEach(SimulatedNode::crash);
+        reader.start();
+        network.runFor(JOIN_TIME);
+        return reader;
+    }
+
+    private void setAddedSeed(int index) {
+        network.setSettingsOperator(settings ->
+                settings.withAddedSeeds(List.of(network.getNodes().get(index).getAddress())));
+    }
+
+    private static void assertStoppedWithColor(SimulatedNode reader, Color expectedColor) {
+        NodeStatus status = Networks.getStatus(reader);
+        assertThat(status.color()).isEqualTo(expectedColor);
+        assertThat(status.tunnelCount()).isZero();
+        assertThat(status.colorConflict()).isTrue();
     }
 
     private SimulatedNode startVolunteer(NatKind natKind) {

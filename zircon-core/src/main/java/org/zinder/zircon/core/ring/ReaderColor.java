@@ -1,0 +1,82 @@
+package org.zinder.zircon.core.ring;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.model.Seed;
+
+/**
+ * Keeps a reader in the color of the seeds that have her address ({@code unlinkable}). Her color is committed when she
+ * selects a seed of known color, or when a seed of unknown color answers.
+ */
+final class ReaderColor {
+    private final PeerTable peers;
+    private final Consumer<Runnable> stateSaver;
+    private @Nullable Seed entrySeed;
+    private boolean committed = true;
+    private boolean committedBeforeStart = true;
+    private int committedDialCount;
+
+    /** {@code stateSaver} saves the node's state, and runs its argument once that is durable. */
+    ReaderColor(PeerTable peers, Consumer<Runnable> stateSaver) {
+        this.peers = peers;
+        this.stateSaver = stateSaver;
+    }
+
+    void restoreState(StateStore.SavedState state, boolean hasJoined) {
+        entrySeed = state.entrySeed();
+        committed = hasJoined || entrySeed != null;
+        committedBeforeStart = committed;
+        peers.setReaderColor(state.color(), !committed);
+        if (state.hasColorConflict()) {
+            peers.markColorConflict();
+        }
+    }
+
+    boolean isCommitted() {
+        return committed;
+    }
+
+    @Nullable
+    Seed getEntrySeed() {
+        return entrySeed;
+    }
+
+    /** Takes the color of {@code seed}, which must have an identity. */
+    void commitToSeed(Seed seed) {
+        entrySeed = seed;
+        committed = true;
+        peers.setReaderColor(Objects.requireNonNull(seed.identity()).color(), false);
+        saveState(() -> {});
+    }
+
+    /** Runs {@code onDurable} once the state is on disk, unless the entry seed has changed by then. */
+    void saveState(Runnable onDurable) {
+        Seed savedSeed = entrySeed;
+        stateSaver.accept(() -> {
+            if (Objects.equals(savedSeed, entrySeed)) {
+                onDurable.run();
+            }
+        });
+    }
+
+    void onSeedDialed() {
+        committedDialCount += committed ? 1 : 0;
+    }
+
+    /**
+     * {@code seed} has another color than the reader, and has proved that it runs at the address which she dialed. She
+     * takes its color if that was her only dial. Otherwise two colors may have her address, and she stops reading.
+     */
+    void onOtherColorProved(Seed seed) {
+        if (!committedBeforeStart && committedDialCount == 1) {
+            commitToSeed(seed);
+        } else {
+            entrySeed = seed;
+            peers.markColorConflict();
+            saveState(() -> {});
+        }
+    }
+}

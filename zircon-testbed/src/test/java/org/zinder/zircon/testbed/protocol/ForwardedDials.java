@@ -1,0 +1,40 @@
+package org.zinder.zircon.testbed.protocol;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.Transport;
+
+/** Shows a host what it would see if the node at one address forwarded its datagrams to another. */
+final class ForwardedDials {
+    private ForwardedDials() {}
+
+    @SuppressWarnings("unchecked")
+    static Host wrapHost(Host host, InetSocketAddress forwarder, InetSocketAddress target) {
+        Transport transport = createProxy(Transport.class, (_, method, arguments) -> {
+            if (!method.getName().equals("dial") || !arguments[0].equals(forwarder)) {
+                return method.invoke(host.transport(), arguments);
+            }
+            Consumer<Link> callback = (Consumer<Link>) arguments[1];
+            host.transport()
+                    .dial(target, link -> callback.accept(link == null ? null : replaceAddress(link, forwarder)));
+            return null;
+        });
+        return new Host(
+                host.scheduler(), host.random(), transport, host.cryptography(), host.chunkStore(), host.stateStore());
+    }
+
+    private static Link replaceAddress(Link link, InetSocketAddress address) {
+        return createProxy(
+                Link.class,
+                (_, method, arguments) ->
+                        method.getName().equals("getRemoteAddress") ? address : method.invoke(link, arguments));
+    }
+
+    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+}
