@@ -96,9 +96,11 @@ unpack_native_libraries() {
 # Writes zircon.aot next to zircon.jar. Arguments: the java program, the JAR's directory, a temporary directory.
 # Cached adapter code is specific to one CPU model.
 record_startup_cache() {
-  mkdir "$3/training" &&
+  local compiler_options=$3/compiler.options
+  sed -En '/^-XX:(Tier4|CompileCommand)/p' "$2/node.options" >"$compiler_options" && mkdir "$3/training" &&
     "$1" "${COMMON_JAVA_OPTIONS[@]}" -XX:+UseSerialGC -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
-      -XX:AOTCacheOutput="$3/zircon.aot" -cp "$2/zircon.jar" org.zinder.zircon.cli.StartupTraining "$3/training" &&
+      "@$compiler_options" -XX:AOTCacheOutput="$3/zircon.aot" \
+      -cp "$2/zircon.jar" org.zinder.zircon.cli.StartupTraining "$3/training" &&
     mv "$3/zircon.aot" "$2"
 }
 

@@ -33,7 +33,7 @@ public record NodeProcess(long pid, String id, String logFile) {
         String id = UUID.randomUUID().toString();
         Path logFile =
                 directory.getLogDirectory().resolve("node-" + nodes.getFirst().index() + ".log");
-        List<String> options = new ArrayList<>(getMemoryOptions(settings, nodes.size()));
+        List<String> options = new ArrayList<>(getSharedProcessOptions(settings, nodes.size()));
         options.addAll(settings.jvmOptions());
         ProcessBuilder builder = NodeJvm.createProcessBuilder(
                 options,
@@ -79,14 +79,22 @@ public record NodeProcess(long pid, String id, String logFile) {
         return "-D" + ID_PROPERTY + "=" + id;
     }
 
-    /** One node keeps the production options. Many need a larger heap, and more threads to collect it. */
-    private static List<String> getMemoryOptions(ClusterSettings settings, int nodeCount) {
+    /**
+     * One node keeps the production options. Many need a larger heap and more threads to collect it. They also share the
+     * cost of compilation, so C2 starts earlier.
+     */
+    private static List<String> getSharedProcessOptions(ClusterSettings settings, int nodeCount) {
         if (nodeCount == 1) {
             return List.of();
         }
         long heapBytes = BASE_HEAP_BYTES + nodeCount * (HEAP_BYTES_PER_NODE + settings.pathCacheBytes());
         long youngBytes = BASE_YOUNG_BYTES + nodeCount * YOUNG_BYTES_PER_NODE;
         return List.of(
+                "-XX:Tier4InvocationThreshold=15000",
+                "-XX:Tier4MinInvocationThreshold=2000",
+                "-XX:Tier4CompileThreshold=40000",
+                "-XX:Tier4BackEdgeThreshold=40000",
+                "-XX:Tier2ProfileDelayFactor=50",
                 "-XX:ParallelGCThreads="
                         + Math.min(MAX_GC_THREADS, Runtime.getRuntime().availableProcessors()),
                 "-XX:TrimNativeHeapInterval=" + SHARED_TRIM_INTERVAL.toMillis(),
