@@ -22,6 +22,7 @@ public final class ReportText {
                     revocation.insertSeconds(), revocation.storedInsertCount(), revocation.insertCount());
         }
         writer.appendLatencies("Whole run", report.latencies());
+        writer.appendLatencies("Documents by downlink", report.documentLatenciesByDownlink());
         writer.appendLatencies("Minute after the fault", report.faultMinuteLatencies());
         writer.appendLatencies("Cut-off readers", report.cutOffLatencies());
         writer.appendTraffic(report.traffic(), report.parameters().durationMinutes() * 60.0);

@@ -34,6 +34,7 @@ public record SimulationReport(
         @Nullable Double crowdHolderShare,
         long crashedReaderRequestCount,
         Map<String, Latency> latencies,
+        Map<String, Latency> documentLatenciesByDownlink,
         @Nullable Integer faultMinute,
         Map<String, Latency> faultMinuteLatencies,
         Map<String, Latency> cutOffLatencies,

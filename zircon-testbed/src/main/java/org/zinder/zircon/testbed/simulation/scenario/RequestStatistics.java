@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.simulation.scenario;
 
+import java.util.TreeMap;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,17 +16,23 @@ final class RequestStatistics {
 
     private final Map<RequestKind, LatencyDistribution> millisByKind = new EnumMap<>(RequestKind.class);
 
+    private final Map<Long, LatencyDistribution> documentMillisByDownlink = new TreeMap<>();
+
     void addRequest(UserRequest request) {
         counts.add(request.counts);
-        addSample(request.kind, request.startNanos, request.successNanos);
+        addSample(getSamples(request.kind), request.startNanos, request.successNanos);
+        if (request.kind == RequestKind.DOCUMENT) {
+            addSample(getDocumentSamples(request.reader.getConditions().downlinkBytesPerSecond()), request.startNanos, request.successNanos);
+        }
         if (request.kind == RequestKind.VIDEO || request.kind == RequestKind.SLOW_READER_VIDEO) {
-            addSample(RequestKind.FIRST_MEGABYTE, request.startNanos, request.firstMegabyteNanos);
+            addSample(getSamples(RequestKind.FIRST_MEGABYTE), request.startNanos, request.firstMegabyteNanos);
         }
     }
 
     void add(RequestStatistics other) {
         counts.add(other.counts);
         other.millisByKind.forEach((kind, samples) -> getSamples(kind).addAll(samples));
+        other.documentMillisByDownlink.forEach((downlink, samples) -> getDocumentSamples(downlink).addAll(samples));
     }
 
     /** The summaries of the kinds that have samples, by name. */
@@ -35,6 +42,14 @@ final class RequestStatistics {
         return summaries;
     }
 
+    /** The summaries of cold documents by their reader's downlink, slowest first, or none if all readers have the same. */
+    Map<String, Latency> summarizeDocumentsByDownlink() {
+        Map<String, Latency> summaries = new LinkedHashMap<>();
+        documentMillisByDownlink.forEach((bytesPerSecond, samples) ->
+                summaries.put(bytesPerSecond * Byte.SIZE / 1_000_000 + " Mbit/s", summarizeSamples(samples)));
+        return summaries.size() > 1 ? summaries : Map.of();
+    }
+
     /** Returns null if {@code kind} has no samples. */
     @Nullable
     Double computeMeasure(RequestKind kind, ToDoubleFunction<Latency> measure) {
@@ -42,16 +57,20 @@ final class RequestStatistics {
         return samples == null ? null : measure.applyAsDouble(summarizeSamples(samples));
     }
 
-    private void addSample(RequestKind kind, long startNanos, long endNanos) {
+    private static void addSample(LatencyDistribution samples, long startNanos, long endNanos) {
         if (endNanos == UserRequest.NEVER) {
-            getSamples(kind).addFailures(1);
+            samples.addFailures(1);
         } else {
-            getSamples(kind).addSuccess((int) Math.ceilDiv(endNanos - startNanos, 1_000_000));
+            samples.addSuccess((int) Math.ceilDiv(endNanos - startNanos, 1_000_000));
         }
     }
 
     private LatencyDistribution getSamples(RequestKind kind) {
         return millisByKind.computeIfAbsent(kind, _ -> new LatencyDistribution());
+    }
+
+    private LatencyDistribution getDocumentSamples(long downlinkBytesPerSecond) {
+        return documentMillisByDownlink.computeIfAbsent(downlinkBytesPerSecond, _ -> new LatencyDistribution());
     }
 
     private static Latency summarizeSamples(LatencyDistribution samples) {
