@@ -16,8 +16,8 @@ public final class ParityPolicy {
     /** The chunks in a row that get the most parity. */
     static final int BURST_CHUNKS = 4;
 
-    /** The chunks in a row that get parity on a link to a slow peer: more than one link carries of a 7 MB document. */
-    static final int BUDGET_CHUNKS = 90;
+    /** The chunks in a row that get parity on a link to a slow peer: more would delay a document, whose own parity covers late chunks. */
+    static final int BUDGET_CHUNKS = 6;
 
     private static final double CHUNKS_PER_SECOND = 1;
     public static final int SUSTAINED_ROW_COUNT = 2;
