@@ -1,5 +1,9 @@
 package org.zinder.zircon.core.client;
 
+import org.zinder.zircon.core.host.Scheduler;
+import java.util.Collections;
+import java.time.Duration;
+import org.zinder.zircon.core.request.RequestScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,14 +25,24 @@ import org.zinder.zircon.core.request.RequestPlan;
  * hide a chunk ({@code no-false-not-found}).
  */
 final class ConfirmedFetch implements Cancellable {
+    /** The confirmations start this many tunnel round trips before a deadline, even without a first answer. */
+    private static final int CONFIRMATION_ROUND_TRIP_COUNT = 5;
+
+    private static final Duration MIN_CONFIRMATION_DELAY = Duration.ofSeconds(1);
+
+    
+
     private final Session session;
     private final PendingKey key;
     private final RequestGroup group;
     private final long deadlineNanos;
     private final Consumer<FetchResult> callback;
     private final List<Cancellable> requests = new ArrayList<>(1);
-    private int confirmationCount;
-    private int denialCount;
+    private Cancellable confirmationTimer = () -> {};
+ private int openCount;
+    private boolean startedEarly;
+ private boolean denied;
+    private boolean denialConfirmed;
 
     ConfirmedFetch(
             Session session, PendingKey key, RequestGroup group, long deadlineNanos, Consumer<FetchResult> callback) {
@@ -43,14 +57,19 @@ final class ConfirmedFetch implements Cancellable {
         if (key.findKey() instanceof ChunkKey known && SignedChunk.isSeriesKey(known)) {
             startSeriesRequests();
         } else {
-            startRequest(RequestPlan.Path.ANY_EXIT, ColorSet.ALL, group, this::onFirstResult);
+            openCount++;
+ startRequest(RequestPlan.Path.ANY_EXIT, ColorSet.ALL, group, this::onFirstResult);
+            if (deadlineNanos != RequestScheduler.NO_DEADLINE) {
+                scheduleEarlyConfirmations();
+            }
         }
         return this;
     }
 
     @Override
     public void cancel() {
-        requests.forEach(Cancellable::cancel);
+        confirmationTimer.cancel();
+ requests.forEach(Cancellable::cancel);
     }
 
     private void startRequest(
@@ -68,8 +87,7 @@ final class ConfirmedFetch implements Cancellable {
             startWithinColors(ColorSet.of(color), answer -> {
                 if (session.getRoutableColors().contains(color)
                         && quorum.addAnswer(answer) instanceof FetchResult result) {
-                    cancel();
-                    callback.accept(result);
+ finish(result);
                 }
             });
         }
@@ -85,24 +103,59 @@ final class ConfirmedFetch implements Cancellable {
                 || (answer instanceof FetchResult.Found(Chunk chunk) && chunk.matchesKey(key));
     }
 
-    private void onFirstResult(FetchResult result) {
-        if (result instanceof FetchResult.NotFound) {
-            Color color = session.drawExitColor();
-            startWithinColors(ColorSet.of(color), this::onConfirmation);
-            startWithinColors(session.getRoutableColors().without(color), this::onConfirmation);
-        } else {
-            callback.accept(result);
+    private void scheduleEarlyConfirmations() {
+        Scheduler scheduler = session.getScheduler();
+        long delayNanos = deadlineNanos - CONFIRMATION_ROUND_TRIP_COUNT * session.getMeanRoundTripNanos() - scheduler.getNanoTime();
+        confirmationTimer = scheduler.schedule(Math.max(MIN_CONFIRMATION_DELAY.toNanos(), delayNanos), this::startEarlyConfirmations);
+    }
+
+    private void startEarlyConfirmations() {
+        startedEarly = !session.isClosed() && session.getConfirmationBudget().tryAcquire();
+        if (startedEarly) {
+            startConfirmations();
         }
     }
 
-    private void onConfirmation(FetchResult result) {
-        confirmationCount++;
-        denialCount += result instanceof FetchResult.NotFound ? 1 : 0;
-        if (result instanceof FetchResult.Found) {
-            cancel();
-            callback.accept(result);
-        } else if (confirmationCount == 2) {
-            callback.accept(denialCount == 2 ? FetchResult.NOT_FOUND : FetchResult.RETRY_LATER);
+    /** Starts a pair of requests that together cover all routable colors and share none. */
+    private void startConfirmations() {
+        Color color = session.drawExitColor();
+        List<FetchResult> results = new ArrayList<>(2);
+        for (ColorSet colors : List.of(ColorSet.of(color), session.getRoutableColors().without(color))) {
+            openCount++;
+            startWithinColors(colors, result -> {
+                results.add(result);
+                denialConfirmed |= Collections.frequency(results, FetchResult.NOT_FOUND) == 2;
+                addResult(result);
+            });
         }
+    }
+
+    /** A denial starts a pair even if one is open, since a later duplicate of a slow request would miss the deadline. */
+    private void onFirstResult(FetchResult result) {
+        if (result instanceof FetchResult.NotFound) {
+            denied = true;
+            if (startedEarly) {
+                session.getConfirmationBudget().refund();
+            }
+            confirmationTimer.cancel();
+            startConfirmations();
+        }
+        addResult(result);
+    }
+
+    private void addResult(FetchResult result) {
+        openCount--;
+        if (result instanceof FetchResult.Found) {
+            finish(result);
+        } else if (denied && denialConfirmed) {
+            finish(FetchResult.NOT_FOUND);
+        } else if (openCount == 0) {
+            finish(FetchResult.RETRY_LATER);
+        }
+    }
+
+    private void finish(FetchResult result) {
+        cancel();
+        callback.accept(result);
     }
 }
