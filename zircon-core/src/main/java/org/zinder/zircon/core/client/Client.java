@@ -14,7 +14,7 @@ public final class Client {
     final int replicaCount;
     final TunnelPool pool;
     final RequestScheduler scheduler;
- final ConfirmationBudget confirmationBudget;
+    final ConfirmationBudget confirmationBudget;
 
     private final Tunnels tunnels;
     private final Session sharedSession;
@@ -26,7 +26,7 @@ public final class Client {
         this.pool = new TunnelPool(host, self.role(), tunnels, counters);
         this.scheduler = new RequestScheduler(host, pool, counters);
         this.confirmationBudget = new ConfirmationBudget(host);
- this.sharedSession = new Session(this, true);
+        this.sharedSession = new Session(this, true);
     }
 
     public ChunkSession openSession() {

@@ -1,8 +1,9 @@
 package org.zinder.zircon.core.client;
 
 import org.zinder.zircon.core.host.Host;
-import org.zinder.zircon.core.support.TokenBucket;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.support.TokenBucket;
+
 /**
  * Limits the confirmations that start before a first answer. For a chunk that exists they fetch two more copies, which
  * must not multiply the load when fetches are slow because of overload.

@@ -1,13 +1,12 @@
 package org.zinder.zircon.core.client;
 
-import org.zinder.zircon.core.host.Scheduler;
-import java.util.Collections;
 import java.time.Duration;
-import org.zinder.zircon.core.request.RequestScheduler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Cancellable;
+import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
@@ -19,6 +18,7 @@ import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.request.PendingKey;
 import org.zinder.zircon.core.request.RequestGroup;
 import org.zinder.zircon.core.request.RequestPlan;
+import org.zinder.zircon.core.request.RequestScheduler;
 
 /**
  * A fetch whose not-found answer needs two more, over paths of disjoint colors. No node is on both, so one liar cannot
@@ -30,8 +30,6 @@ final class ConfirmedFetch implements Cancellable {
 
     private static final Duration MIN_CONFIRMATION_DELAY = Duration.ofSeconds(1);
 
-    
-
     private final Session session;
     private final PendingKey key;
     private final RequestGroup group;
@@ -39,9 +37,9 @@ final class ConfirmedFetch implements Cancellable {
     private final Consumer<FetchResult> callback;
     private final List<Cancellable> requests = new ArrayList<>(1);
     private Cancellable confirmationTimer = () -> {};
- private int openCount;
+    private int openCount;
     private boolean startedEarly;
- private boolean denied;
+    private boolean denied;
     private boolean denialConfirmed;
 
     ConfirmedFetch(
@@ -58,7 +56,7 @@ final class ConfirmedFetch implements Cancellable {
             startSeriesRequests();
         } else {
             openCount++;
- startRequest(RequestPlan.Path.ANY_EXIT, ColorSet.ALL, group, this::onFirstResult);
+            startRequest(RequestPlan.Path.ANY_EXIT, ColorSet.ALL, group, this::onFirstResult);
             if (deadlineNanos != RequestScheduler.NO_DEADLINE) {
                 scheduleEarlyConfirmations();
             }
@@ -69,7 +67,7 @@ final class ConfirmedFetch implements Cancellable {
     @Override
     public void cancel() {
         confirmationTimer.cancel();
- requests.forEach(Cancellable::cancel);
+        requests.forEach(Cancellable::cancel);
     }
 
     private void startRequest(
@@ -87,7 +85,7 @@ final class ConfirmedFetch implements Cancellable {
             startWithinColors(ColorSet.of(color), answer -> {
                 if (session.getRoutableColors().contains(color)
                         && quorum.addAnswer(answer) instanceof FetchResult result) {
- finish(result);
+                    finish(result);
                 }
             });
         }
@@ -105,8 +103,11 @@ final class ConfirmedFetch implements Cancellable {
 
     private void scheduleEarlyConfirmations() {
         Scheduler scheduler = session.getScheduler();
-        long delayNanos = deadlineNanos - CONFIRMATION_ROUND_TRIP_COUNT * session.getMeanRoundTripNanos() - scheduler.getNanoTime();
-        confirmationTimer = scheduler.schedule(Math.max(MIN_CONFIRMATION_DELAY.toNanos(), delayNanos), this::startEarlyConfirmations);
+        long delayNanos = deadlineNanos
+                - CONFIRMATION_ROUND_TRIP_COUNT * session.getMeanRoundTripNanos()
+                - scheduler.getNanoTime();
+        confirmationTimer = scheduler.schedule(
+                Math.max(MIN_CONFIRMATION_DELAY.toNanos(), delayNanos), this::startEarlyConfirmations);
     }
 
     private void startEarlyConfirmations() {
@@ -120,7 +121,8 @@ final class ConfirmedFetch implements Cancellable {
     private void startConfirmations() {
         Color color = session.drawExitColor();
         List<FetchResult> results = new ArrayList<>(2);
-        for (ColorSet colors : List.of(ColorSet.of(color), session.getRoutableColors().without(color))) {
+        for (ColorSet colors :
+                List.of(ColorSet.of(color), session.getRoutableColors().without(color))) {
             openCount++;
             startWithinColors(colors, result -> {
                 results.add(result);

@@ -36,7 +36,7 @@ final class Session implements ChunkSession {
 
     private boolean closed;
 
- /** A {@code shared} session serves unrelated chunks and claims no tunnel. */
+    /** A {@code shared} session serves unrelated chunks and claims no tunnel. */
     Session(Client client, boolean shared) {
         this.client = client;
         this.shared = shared;
@@ -82,17 +82,19 @@ final class Session implements ChunkSession {
     public void close() {
         if (!shared) {
             closed = true;
- client.scheduler.closeOwner(owner); } }
+            client.scheduler.closeOwner(owner);
+        }
+    }
 
- boolean isClosed() {
- return closed;
- }
+    boolean isClosed() {
+        return closed;
+    }
 
     ConfirmationBudget getConfirmationBudget() {
- return client.confirmationBudget;
- }
+        return client.confirmationBudget;
+    }
 
- Scheduler getScheduler() {
+    Scheduler getScheduler() {
         return client.host.scheduler();
     }
 
@@ -103,7 +105,10 @@ final class Session implements ChunkSession {
 
     /** The mean round trip of the tunnels, or 0 without any. */
     long getMeanRoundTripNanos() {
-        return (long) client.pool.getTunnels().stream().mapToLong(Tunnel::getRoundTripNanos).average().orElse(0);
+        return (long) client.pool.getTunnels().stream()
+                .mapToLong(Tunnel::getRoundTripNanos)
+                .average()
+                .orElse(0);
     }
 
     /** The exit color of a random usable tunnel. */

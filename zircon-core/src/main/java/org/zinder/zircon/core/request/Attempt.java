@@ -39,4 +39,13 @@ final class Attempt {
         this.readyAtNanos = readyAtNanos;
         this.expectedAtNanos = readyAtNanos;
     }
+
+    /** The answer has arrived, although it may wait for the key with which to verify it. */
+    void markAnswered() {
+        expectedAtNanos = 0;
+    }
+
+    boolean isAnswered() {
+        return expectedAtNanos == 0;
+    }
 }

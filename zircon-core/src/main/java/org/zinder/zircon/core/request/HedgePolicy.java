@@ -25,6 +25,9 @@ final class HedgePolicy {
     /** The share of a group's spare requests that may be slow. The rest covers those that turn out to be slow later. */
     private static final double TOLERATED_SPARE_SHARE = 0.6;
 
+    /** The duplicate of a latency-critical request may take this multiple of the time that its original should have. */
+    private static final int MAX_DUE_HEDGE_SLOWDOWN = 2;
+
     /** Bounds the load that duplicates add when every relay is busy. */
     private static final double DUPLICATES_PER_CHUNK = 0.2;
 
@@ -62,6 +65,9 @@ final class HedgePolicy {
             if (request.openAttempts.isEmpty() || request.retryAtNanos > forecast.nowNanos) {
                 continue;
             }
+            if (request.isHedgedWhenDue()) {
+                hedgeIfDue(request, forecast, sender);
+            }
             if (request.hasKind(RequestPlan.Kind.FETCH)) {
                 fetchesByGroup
                         .computeIfAbsent(request.group, _ -> new ArrayList<>())
@@ -77,6 +83,18 @@ final class HedgePolicy {
             hedgeGroup(
                     fetches, (int) Math.round(toleratedShare * group.getSpareCount()), minGainNanos, forecast, sender);
         });
+    }
+
+    /** The forecast notices a late chunk only after its tunnel has delivered the others, which takes a short flow too long. */
+    private void hedgeIfDue(Request request, Forecast forecast, Sender sender) {
+        Attempt attempt = request.openAttempts.getFirst();
+        long latestNanos = forecast.nowNanos + MAX_DUE_HEDGE_SLOWDOWN * (attempt.readyAtNanos - attempt.sentAtNanos);
+        if (attempt.readyAtNanos <= forecast.nowNanos
+                && !attempt.isAnswered()
+                && budget.getTokens() >= 1
+                && sender.trySend(request, latestNanos)) {
+            budget.consume(1);
+        }
     }
 
     /** Repeats the slowest fetches for as long as that moves the group's completion forward. */

@@ -9,6 +9,7 @@ final class LatencyEstimator {
     private static final double CHUNK_WIRE_BYTES = 39_000;
 
     private static final double SMOOTHING = 0.15;
+    private static final int CONGESTED_INTERVAL_RATIO = 8;
 
     /** After this long without a fetch, the congestion that the tunnel met has probably ended. */
     private static final long MAX_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
@@ -45,6 +46,11 @@ final class LatencyEstimator {
     long getIntervalNanos(@Nullable Attempt oldest, long nowNanos) {
         double excessNanos = oldest == null ? 0 : Math.max(0, getSilenceNanos(oldest, nowNanos) - intervalNanos);
         return Math.max(minIntervalNanos, (long) (intervalNanos + SMOOTHING * excessNanos));
+    }
+
+    /** Whether the tunnel delivers only a small share of its advertised rate. */
+    boolean isCongested(Attempt oldest, long nowNanos) {
+        return getIntervalNanos(oldest, nowNanos) > CONGESTED_INTERVAL_RATIO * minIntervalNanos;
     }
 
     /** How long the tunnel has delivered nothing although it could, or only chunks that were requested later. */

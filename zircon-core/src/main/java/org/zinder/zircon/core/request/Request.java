@@ -71,6 +71,11 @@ final class Request implements Cancellable {
         return fixedDeadlineNanos != RequestScheduler.NO_DEADLINE || plan.path() == RequestPlan.Path.WITHIN_COLORS;
     }
 
+    /** Whether the only attempt is repeated once it is due, whatever the forecast. */
+    boolean isHedgedWhenDue() {
+        return group.latencyCritical && attemptCount == 1;
+    }
+
     /** Whether no tunnel that is believed to work carries this request. */
     boolean needsAttempt() {
         for (Attempt attempt : openAttempts) {

@@ -5,9 +5,17 @@ public final class RequestGroup {
     /** The requests of one flow are sent in order, and flows take turns. */
     final Object flow;
 
+    /** A consumer waits for these few chunks and no parity covers them, so each is repeated as soon as it is due. */
+    final boolean latencyCritical;
+
     private int spareCount;
 
     public RequestGroup(Object flow, int spareCount) {
+        this(flow, spareCount, false);
+    }
+
+    public RequestGroup(Object flow, int spareCount, boolean latencyCritical) {
+        this.latencyCritical = latencyCritical;
         this.flow = flow;
         this.spareCount = spareCount;
     }

@@ -191,7 +191,7 @@ public final class RequestScheduler {
             long checkAtNanos = request.needsAttempt()
                             || request.openAttempts.getLast().table.tunnel.getHealth() != Tunnel.Health.RESPONSIVE
                     ? request.retryAtNanos
-                    : request.openAttempts.getLast().readyAtNanos + MIN_OVERDUE_NANOS;
+                    : request.openAttempts.getLast().readyAtNanos + (request.isHedgedWhenDue() ? 0 : MIN_OVERDUE_NANOS);
             dueAtNanos = Math.min(
                     dueAtNanos,
                     Math.min(Math.max(checkAtNanos, nextRoundAtNanos), TimeoutPolicy.getDeadlineNanos(request)));
@@ -211,7 +211,7 @@ public final class RequestScheduler {
                 downlink.recordChunk(host.scheduler().getNanoTime());
                 hedgePolicy.recordChunk();
             }
-            attempt.expectedAtNanos = 0;
+            attempt.markAnswered();
 
             attempt.request.plan.key().whenResolved(key -> {
                 attempt.request.onAnswer(attempt, key, answer, host.scheduler().getNanoTime());

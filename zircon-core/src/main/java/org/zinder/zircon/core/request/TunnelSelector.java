@@ -2,6 +2,7 @@ package org.zinder.zircon.core.request;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SequencedCollection;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.tunnel.Tunnel;
@@ -16,11 +17,16 @@ final class TunnelSelector {
     private static final long MAX_STRIPE_QUEUE_DELAY_NANOS =
             Duration.ofMillis(900).toNanos();
 
+    private static final int MIN_STRIPE_TUNNEL_COUNT = 6;
+
     /** Limits the exits that see keys of one file, and leaves free tunnels to other requests. */
     private static final int MAX_OWNED_COUNT = 8;
 
     /** A relay buffers this many chunks for one tunnel. */
     private static final int MAX_BULK_COUNT = 80;
+
+    /** A tunnel takes the duplicate of a slow fetch only with fewer open fetches than this. */
+    private static final int MAX_HEDGE_TARGET_COUNT = 12;
 
     /** The chunks that are on their way to exits take the node's uplink at most this long, but two always may. */
     private static final long MAX_UPLOAD_NANOS = Duration.ofMillis(900).toNanos();
@@ -60,8 +66,18 @@ final class TunnelSelector {
         }
         Choice best = null;
         long bestRank = Long.MAX_VALUE;
-        for (RequestTable table : listCandidates(request)) {
-            if (evaluateTunnel(table, request) instanceof Choice choice) {
+        List<RequestTable> candidates = listCandidates(request);
+        // With few tunnels, part of a stripe waits for those that are about to be built.
+        long maxQueueDelayNanos = request.group.getSpareCount() > 0 && candidates.size() >= MIN_STRIPE_TUNNEL_COUNT
+                ? MAX_STRIPE_QUEUE_DELAY_NANOS
+                : MAX_QUEUE_DELAY_NANOS;
+        boolean optional = request.hasKind(RequestPlan.Kind.FETCH)
+                && !request.isUrgent()
+                && !request.group.latencyCritical
+                && request.openAttempts.stream().anyMatch(forecast::isLive);
+        for (RequestTable table : candidates) {
+            if ((!optional || canTakeDuplicate(table))
+                    && evaluateTunnel(table, request, maxQueueDelayNanos) instanceof Choice choice) {
                 long rank = getRankNanos(choice, request);
                 if (rank < bestRank) {
                     best = choice;
@@ -93,6 +109,14 @@ final class TunnelSelector {
                 : available;
     }
 
+    /** Under overload all tunnels are slow. Only one that has delivered most of its share quickly is known to be faster. */
+    private boolean canTakeDuplicate(RequestTable table) {
+        SequencedCollection<Attempt> fetches = table.getFetches();
+        return fetches.isEmpty()
+                || (fetches.size() < MAX_HEDGE_TARGET_COUNT
+                        && !table.estimator.isCongested(fetches.getFirst(), forecast.nowNanos));
+    }
+
     private long getRankNanos(Choice choice, Request request) {
         RequestTable table = choice.table();
         boolean avoided = table.tunnel.getHealth() == Tunnel.Health.LATE || request.hasTried(table);
@@ -109,7 +133,7 @@ final class TunnelSelector {
                 + (avoided ? AVOIDANCE_NANOS : 0);
     }
 
-    private @Nullable Choice evaluateTunnel(RequestTable table, Request request) {
+    private @Nullable Choice evaluateTunnel(RequestTable table, Request request, long maxQueueDelayNanos) {
         Tunnel tunnel = table.tunnel;
         if (request.isOpenIn(table)
                 || table.countAttempts() >= Tunnel.MAX_OPEN_REQUEST_COUNT
@@ -124,12 +148,7 @@ final class TunnelSelector {
                 : readyAtNanos + (openCount + 1) * LatencyEstimator.getChunkNanos(tunnel.getPathBytesPerSecond());
         boolean hasCapacity = switch (request.plan.kind()) {
             case FETCH ->
-                openCount == 0
-                        || (openCount < MAX_BULK_COUNT
-                                && finishAtNanos - readyAtNanos
-                                        <= (request.group.getSpareCount() > 0
-                                                ? MAX_STRIPE_QUEUE_DELAY_NANOS
-                                                : MAX_QUEUE_DELAY_NANOS));
+                openCount == 0 || (openCount < MAX_BULK_COUNT && finishAtNanos - readyAtNanos <= maxQueueDelayNanos);
             case INSERT ->
                 openCount < table.insertWindow.getSize()
                         && table.getUnacknowledgedInsertCount()

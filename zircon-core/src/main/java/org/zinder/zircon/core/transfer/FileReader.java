@@ -118,7 +118,7 @@ public final class FileReader {
     private KeyBlock fetchIndexBlock(FileLayout layout, BlockPosition position) {
         StripeFetch fetch =
                 new StripeFetch(this, this, layout, position.level(), position.index(), position.index() + 1);
-        fetch.requestRange();
+        fetch.requestRange(true);
         KeyBlock block =
                 new KeyBlock(decoder, position, fetch.getKey(position.index()).listPaths());
         fetch.setListener(() -> {

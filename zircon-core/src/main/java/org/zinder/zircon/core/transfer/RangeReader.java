@@ -34,6 +34,7 @@ public final class RangeReader implements Cancellable {
 
     private final FileReader file;
     private final FileLayout layout;
+    private final long startIndex;
     private final long endIndex;
     private final ReadAheadBudget.Account account;
     private final Deque<StripeFetch> fetches = new ArrayDeque<>();
@@ -47,6 +48,7 @@ public final class RangeReader implements Cancellable {
     private RangeReader(FileReader file, FileLayout layout, long fromIndex, long toIndex) {
         this.file = file;
         this.layout = layout;
+        this.startIndex = fromIndex;
         this.endIndex = toIndex;
         this.nextDeliveredIndex = fromIndex;
         this.nextRequestedIndex = fromIndex;
@@ -139,7 +141,7 @@ public final class RangeReader implements Cancellable {
         if (withParity) {
             fetch.requestStripe(toIndex);
         } else {
-            fetch.requestRange();
+            fetch.requestRange(toIndex - startIndex <= FIRST_READ_AHEAD_COUNT);
         }
         fetch.setListener(() -> {
             readAheadLimit = fetch.hasAnyChunk() ? MAX_READ_AHEAD_COUNT : readAheadLimit;

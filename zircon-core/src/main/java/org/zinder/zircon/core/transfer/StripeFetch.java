@@ -63,8 +63,9 @@ final class StripeFetch {
         listener.run();
     }
 
-    void requestRange() {
-        requestChunks(fromIndex, toIndex, new RequestGroup(flow, 0));
+    /** {@code latencyCritical} is as in {@link RequestGroup}. */
+    void requestRange(boolean latencyCritical) {
+        requestChunks(fromIndex, toIndex, new RequestGroup(flow, 0, latencyCritical));
     }
 
     /** Requests all other chunks of the stripe, and extends the range to {@code toBlockIndex}. */

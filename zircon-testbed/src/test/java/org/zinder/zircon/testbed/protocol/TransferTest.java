@@ -90,6 +90,30 @@ class TransferTest {
             assertThat(documentResults).hasSize(32).containsOnly(true);
             assertThat(chunkResults).hasSize(200).allMatch(FetchResult.Found.class::isInstance);
             assertThat(deliveredCount).hasValueLessThan((32 * DOCUMENT_BLOCK_COUNT + 200) * 115 / 100);
+            assertThat(countRetries(nodes.subList(0, 32))).isLessThan(32 * DOCUMENT_BLOCK_COUNT * 15 / 100);
+        }
+    }
+
+    @Test
+    void seekOnLossyLinksRepeatsItsLateChunksButNotMostOfThem() {
+        try (SimulatedNetwork network = Networks.startNetwork(5, NetworkProfile.MIXED, 60)) {
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().getFirst(), 41);
+            SimulatedFile video =
+                    new SimulatedFile(SimulatedFile.VIDEO, number -> keys.get(Math.floorMod(number, keys.size())));
+            List<SimulatedNode> readers = network.getNodes().subList(10, 60);
+            List<Boolean> results = new ArrayList<>();
+
+            for (SimulatedNode reader : readers) {
+                SimulatedDownload download = openDownload(reader, video);
+                download.readRoot(() -> download.readRange(4_000, 4_031, results::add));
+                network.runFor(Duration.ofSeconds(2));
+            }
+            network.runFor(Duration.ofSeconds(15));
+
+            assertThat(results).hasSize(readers.size()).containsOnly(true);
+
+            assertThat(countRetries(readers) / readers.size()).isBetween(4L, 15L);
         }
     }
 
@@ -134,6 +158,12 @@ class TransferTest {
             assertThat(Networks.getStatus(publisher).counters().get("client_retries"))
                     .isLessThan(chunks.size() / 4);
         }
+    }
+
+    private static long countRetries(List<SimulatedNode> nodes) {
+        return nodes.stream()
+                .mapToLong(node -> Networks.getStatus(node).counters().getOrDefault("client_retries", 0L))
+                .sum();
     }
 
     private static SimulatedDownload openDownload(SimulatedNode reader, SimulatedFile file) {

@@ -167,8 +167,8 @@ final class Recorder {
                 allCounts.hotFetchCount == 0 ? null : (double) hotReadCount / allCounts.hotFetchCount,
                 crashedReaderRequestCount,
                 requests.summarizeKinds(),
- requests.summarizeDocumentsByDownlink(),
- faultMinute,
+                requests.summarizeDocumentsByDownlink(),
+                faultMinute,
                 faultMinute == null
                         ? Map.of()
                         : requestsByMinute.get(faultMinute).summarizeKinds(),

@@ -1,9 +1,9 @@
 package org.zinder.zircon.testbed.simulation.scenario;
 
-import java.util.TreeMap;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.testbed.load.LatencyDistribution;
@@ -22,7 +22,10 @@ final class RequestStatistics {
         counts.add(request.counts);
         addSample(getSamples(request.kind), request.startNanos, request.successNanos);
         if (request.kind == RequestKind.DOCUMENT) {
-            addSample(getDocumentSamples(request.reader.getConditions().downlinkBytesPerSecond()), request.startNanos, request.successNanos);
+            addSample(
+                    getDocumentSamples(request.reader.getConditions().downlinkBytesPerSecond()),
+                    request.startNanos,
+                    request.successNanos);
         }
         if (request.kind == RequestKind.VIDEO || request.kind == RequestKind.SLOW_READER_VIDEO) {
             addSample(getSamples(RequestKind.FIRST_MEGABYTE), request.startNanos, request.firstMegabyteNanos);
@@ -32,7 +35,8 @@ final class RequestStatistics {
     void add(RequestStatistics other) {
         counts.add(other.counts);
         other.millisByKind.forEach((kind, samples) -> getSamples(kind).addAll(samples));
-        other.documentMillisByDownlink.forEach((downlink, samples) -> getDocumentSamples(downlink).addAll(samples));
+        other.documentMillisByDownlink.forEach(
+                (downlink, samples) -> getDocumentSamples(downlink).addAll(samples));
     }
 
     /** The summaries of the kinds that have samples, by name. */

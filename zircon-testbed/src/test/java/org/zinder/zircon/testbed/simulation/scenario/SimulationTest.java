@@ -1,10 +1,9 @@
 package org.zinder.zircon.testbed.simulation.scenario;
 
-import org.zinder.zircon.testbed.simulation.report.Latency;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -19,6 +18,7 @@ import org.zinder.zircon.testbed.load.ChurnModel;
 import org.zinder.zircon.testbed.load.LoadMix;
 import org.zinder.zircon.testbed.simulation.HostModel;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.report.Latency;
 import org.zinder.zircon.testbed.simulation.report.SimulationReport;
 
 class SimulationTest {
@@ -27,8 +27,14 @@ class SimulationTest {
         SimulationReport first = runMixedWithChurn(1, 1);
 
         assertThat(first.fetchCount()).isGreaterThan(1_000);
-        assertThat(List.of("10 Mbit/s", "40 Mbit/s", "100 Mbit/s", "300 Mbit/s")).containsSubsequence(first.documentLatenciesByDownlink().keySet());
-        assertThat(first.latencies()).extractingByKey("document").extracting(Latency::count).isEqualTo(first.documentLatenciesByDownlink().values().stream().mapToLong(Latency::count).sum());
+        assertThat(List.of("10 Mbit/s", "40 Mbit/s", "100 Mbit/s", "300 Mbit/s"))
+                .containsSubsequence(first.documentLatenciesByDownlink().keySet());
+        assertThat(first.latencies())
+                .extractingByKey("document")
+                .extracting(Latency::count)
+                .isEqualTo(first.documentLatenciesByDownlink().values().stream()
+                        .mapToLong(Latency::count)
+                        .sum());
         assertThat(runMixedWithChurn(1, 1)).isEqualTo(first);
         assertThat(runMixedWithChurn(1, 3)).isEqualTo(first);
         assertThat(runMixedWithChurn(2, 1).traffic()).isNotEqualTo(first.traffic());
