@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.zinder.zircon.core.table.Cursor;
 import org.zinder.zircon.core.table.KeyRange;
 import org.zinder.zircon.core.table.Level;
@@ -21,15 +20,14 @@ import org.zinder.zircon.core.table.PageSource;
  * list that would cost more fetches than it saves.
  */
 final class IndexSearch {
-    /** The shortest lists are fetched whole in one round trip: at most this many, with this many leaves in a level. */
-    private static final int MAX_SHORT_LIST_COUNT = 4;
+    private static final int MAX_LIST_COUNT = 6;
 
-    private static final int MAX_SHORT_LEAF_COUNT = 16;
+    /** The lists share this many leaves of a level in their first round trip. */
+    private static final int MAX_PREFETCHED_LEAF_COUNT = 16;
 
-    private static final int MAX_LONG_LIST_COUNT = 3;
-    private static final int LONG_READ_AHEAD_COUNT = 6;
+    private static final int READ_AHEAD_COUNT = 6;
 
-    /** The postings of a prefix are not in document order, so they too must be fetched whole. */
+    /** The postings of a prefix are not in document order, so they must be fetched whole. */
     private static final int MAX_PREFIX_LEAF_COUNT = 24;
 
     private static final int MAX_COUNTED_LEAF_COUNT = 256;
@@ -72,7 +70,7 @@ final class IndexSearch {
         }
     }
 
-    /** The lists from the shortest on. Among equal leaf counts, a longer term is likely to be rarer. */
+    /** The usable lists from the shortest on. Among equal leaf counts, a longer term is likely to be rarer. */
     private List<PostingList> measureLists() throws IOException {
         Set<SearchQuery.Term> terms = query.listRequiredTerms();
         terms.forEach(term -> root.postings().prefetchReferences(source, term.getPostingRange(), 2));
@@ -85,72 +83,60 @@ final class IndexSearch {
                         level.listLeaves(source, term.getPostingRange(), MAX_COUNTED_LEAF_COUNT)
                                 .size());
             }
-            lists.add(new PostingList(term, leafCount));
+            if (!term.isPrefix() || leafCount <= MAX_PREFIX_LEAF_COUNT) {
+                lists.add(new PostingList(term, leafCount));
+            }
         }
         lists.sort(Comparator.comparingInt(PostingList::leafCount)
                 .thenComparingInt(list -> -list.term().text().length()));
-        return lists;
+        return lists.stream().limit(MAX_LIST_COUNT).toList();
     }
 
-    /** The ascending ids of documents that may match. */
+    /** The ascending ids of documents that may match. The cursor waits only for the leaves that its next id needs. */
     private Cursor<Integer> findCandidates(List<PostingList> lists) throws IOException {
-        List<PostingList> shortLists = selectShortLists(lists);
-        Stream<PostingList> longLists = lists.stream()
-                .skip(shortLists.size())
-                .filter(list -> !list.term().isPrefix() || list.leafCount() <= MAX_PREFIX_LEAF_COUNT)
-                .limit(MAX_LONG_LIST_COUNT);
+        int[] prefetchedCounts = prefetchLists(lists);
         root.documents().prefetchReferences(source, KeyRange.ALL, MAX_DOCUMENT_INDEX_PAGE_COUNT);
-        if (shortLists.isEmpty()) {
-            // Without any list, the query has only prefixes so common that a scan of the documents soon finds matches.
-            Optional<Cursor<Integer>> ids = intersectLists(longLists.toList(), LONG_READ_AHEAD_COUNT);
-            return ids.isPresent()
-                    ? ids.get()
-                    : root.documents()
-                            .scanRows(source, KeyRange.ALL, LONG_READ_AHEAD_COUNT)
-                            .map(SearchRows::decodeDocumentId);
+        if (lists.isEmpty()) {
+            // The query has only prefixes so common that a scan of the documents soon finds matches.
+            return root.documents()
+                    .scanRows(source, KeyRange.ALL, READ_AHEAD_COUNT)
+                    .map(SearchRows::decodeDocumentId);
         }
-        int[] ids = sortIds(intersectLists(shortLists, MAX_SHORT_LEAF_COUNT).orElseThrow());
-        Cursor<Integer> shortIds = Cursor.ofIterator(Arrays.stream(ids).iterator());
-        // Each candidate that a long list excludes saves about one fetch.
-        return intersectLists(
-                        longLists
-                                .filter(list -> ids.length > limit + 2L * list.leafCount())
-                                .toList(),
-                        LONG_READ_AHEAD_COUNT)
-                .map(longIds -> intersectIds(shortIds, longIds))
-                .orElse(shortIds);
-    }
-
-    private static List<PostingList> selectShortLists(List<PostingList> lists) {
-        List<PostingList> shortLists = new ArrayList<>();
-        int leafCount = 0;
-        for (PostingList list : lists) {
-            leafCount += list.leafCount();
-            if (leafCount <= MAX_SHORT_LEAF_COUNT && shortLists.size() < MAX_SHORT_LIST_COUNT) {
-                shortLists.add(list);
+        Cursor<Integer> ids = readIds(lists.getFirst().term());
+        for (int index = 1; index < lists.size(); index++) {
+            int maxCandidateCount = getBreakEvenCount(lists.get(index), prefetchedCounts[index]);
+            List<Integer> firstIds = ids.readUpTo(maxCandidateCount + 1);
+            if (firstIds.size() <= maxCandidateCount) {
+                return Cursor.of(firstIds);
             }
+            ids = intersectIds(
+                    Cursor.of(firstIds).concat(ids), readIds(lists.get(index).term()));
         }
-        return shortLists;
+        return ids;
     }
 
-    private Optional<Cursor<Integer>> intersectLists(List<PostingList> lists, int readAheadCount) throws IOException {
-        root.postings()
-                .prefetchLeaves(
-                        source,
-                        lists.stream()
-                                .map(list -> list.term().getPostingRange())
-                                .toList(),
-                        readAheadCount);
-        List<Cursor<Integer>> cursors = new ArrayList<>();
-        for (PostingList list : lists) {
-            cursors.add(readIds(list.term(), readAheadCount));
+    /** Requests an equal number of leaves of each list, or all that it has, and returns these numbers. */
+    private int[] prefetchLists(List<PostingList> lists) throws IOException {
+        int[] leafCounts = new int[lists.size()];
+        int remainingCount = MAX_PREFETCHED_LEAF_COUNT;
+        for (int index = 0; index < lists.size(); index++) {
+            PostingList list = lists.get(index);
+            leafCounts[index] = Math.min(list.leafCount(), remainingCount / (lists.size() - index));
+            remainingCount -= leafCounts[index];
+            root.postings().prefetchLeaves(source, List.of(list.term().getPostingRange()), leafCounts[index]);
         }
-        return cursors.stream().reduce(IndexSearch::intersectIds);
+        return leafCounts;
     }
 
-    private Cursor<Integer> readIds(SearchQuery.Term term, int readAheadCount) throws IOException {
+    /** Up to this many candidates, fetching their documents is no slower than reading {@code list}. */
+    private int getBreakEvenCount(PostingList list, int prefetchedCount) {
+        int missingCount = list.leafCount() - prefetchedCount;
+        return missingCount == 0 ? list.leafCount() : Math.min(limit, MAX_DOCUMENT_BATCH_SIZE) + 2 * missingCount;
+    }
+
+    private Cursor<Integer> readIds(SearchQuery.Term term) throws IOException {
         Cursor<Integer> ids = root.postings()
-                .scanRows(source, term.getPostingRange(), term.isPrefix() ? MAX_PREFIX_LEAF_COUNT : readAheadCount)
+                .scanRows(source, term.getPostingRange(), term.isPrefix() ? MAX_PREFIX_LEAF_COUNT : READ_AHEAD_COUNT)
                 .map(SearchRows::decodeDocumentId);
         return term.isPrefix() ? Cursor.ofIterator(Arrays.stream(sortIds(ids)).iterator()) : ids;
     }
