@@ -44,9 +44,9 @@ Writing that target also showed that a host name in `state.json` went to the res
 The HTML sanitizer is JavaScript on the browser's parser, so Jazzer cannot reach it. A seeded grammar without coverage
 guidance ran 2 million documents in 12 minutes without a finding. With the URL check removed it fails on the first seed.
 
-## A senseless peer
+## A fuzzing peer
 
-`SenselessPeerTest` joins a volunteer or a reader to 28 simulated nodes for four minutes. It replaces a fifth of its
+`FuzzingPeerTest` joins a volunteer or a reader to 28 simulated nodes for four minutes. It replaces a fifth of its
 answers and tunnel messages, and adds random messages with reused ids and boundary values. 200 seeds of each role gave
 no exception, no failed fetch or insert, and no malformed message from an honest node.
 

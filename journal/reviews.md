@@ -1,7 +1,7 @@
 # Reviews of checks
 
 A check that its author replaces or relaxes gets a review by a model that did not write it, which tries to get planted
-violations past it. The verdicts on the message fuzzer and the senseless-peer test are in [fuzzing.md](fuzzing.md).
+violations past it. The verdicts on the message fuzzer and the fuzzing-peer test are in [fuzzing.md](fuzzing.md).
 
 ## The simulator's check of `unlinkable` (1207eff)
 

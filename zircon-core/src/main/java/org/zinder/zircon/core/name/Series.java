@@ -32,8 +32,4 @@ public record Series(Kind kind, long index) {
             };
         }
     }
-
-    Series getNext() {
-        return new Series(kind, index + 1);
-    }
 }

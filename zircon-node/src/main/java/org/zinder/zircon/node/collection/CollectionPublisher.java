@@ -144,7 +144,7 @@ public final class CollectionPublisher {
         new LinkImporter(directories)
                 .importLinks(update.getLinks(), base.getReader())
                 .forEach(planner::addEntry);
-        for (CollectionUpdate.PlacedSource source : update.getSources()) {
+        for (CollectionUpdate.SourceAddition source : update.getSources()) {
             if (update.replacesAll()) {
                 HashCache cache = new HashCache(stateDirectory, source.source().getRoot(), Instant.now());
                 planner.addSource(source, cache::getHash);

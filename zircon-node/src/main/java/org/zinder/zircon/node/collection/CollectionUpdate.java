@@ -17,24 +17,24 @@ import org.zinder.zircon.node.client.LocalSource;
 
 /** What the next edition of a collection adds, describes and removes. All paths are relative to the collection's root. */
 public final class CollectionUpdate {
-    private final List<PlacedSource> sources = new ArrayList<>();
-    private final List<PlacedLink> links = new ArrayList<>();
+    private final List<SourceAddition> sources = new ArrayList<>();
+    private final List<LinkAddition> links = new ArrayList<>();
     private final Map<String, Description> descriptions = new LinkedHashMap<>();
     private final Set<String> removedPaths = new LinkedHashSet<>();
     private boolean replacesAll;
     private @Nullable String name;
 
     /** Each path of {@code source} is appended to {@code prefix}. */
-    record PlacedSource(String prefix, LocalSource source) {}
+    record SourceAddition(String prefix, LocalSource source) {}
 
     /** If {@code path} is empty or ends in a slash, the target's own name is appended to it. */
-    record PlacedLink(String path, LinkTarget target) {}
+    record LinkAddition(String path, LinkTarget target) {}
 
     /** An update whose edition has the files of {@code directory} and whatever else is added, and no other entry. */
     public static CollectionUpdate replaceWith(LocalSource directory) {
         CollectionUpdate update =
                 new CollectionUpdate().setName(directory.getMetadata().name());
-        update.sources.add(new PlacedSource("", directory));
+        update.sources.add(new SourceAddition("", directory));
         update.replacesAll = true;
         return update;
     }
@@ -43,7 +43,7 @@ public final class CollectionUpdate {
     public CollectionUpdate addSource(String directoryPath, LocalSource source) {
         Metadata metadata = source.getMetadata();
         String ownPrefix = metadata.kind() == ContentKind.DIRECTORY ? EntryPaths.toPrefix(metadata.name()) : "";
-        sources.add(new PlacedSource(EntryPaths.toPrefix(requirePathOrRoot(directoryPath)) + ownPrefix, source));
+        sources.add(new SourceAddition(EntryPaths.toPrefix(requirePathOrRoot(directoryPath)) + ownPrefix, source));
         return this;
     }
 
@@ -52,7 +52,7 @@ public final class CollectionUpdate {
      * If {@code path} is empty or ends in a slash, the target keeps its own name in that directory.
      */
     public CollectionUpdate addLink(String path, LinkTarget target) {
-        links.add(new PlacedLink(requirePathOrRoot(path), target));
+        links.add(new LinkAddition(requirePathOrRoot(path), target));
         return this;
     }
 
@@ -79,11 +79,11 @@ public final class CollectionUpdate {
         return links.stream().anyMatch(link -> !link.target().path().isEmpty());
     }
 
-    List<PlacedSource> getSources() {
+    List<SourceAddition> getSources() {
         return sources;
     }
 
-    List<PlacedLink> getLinks() {
+    List<LinkAddition> getLinks() {
         return links;
     }
 

@@ -38,14 +38,15 @@ final class EditionPlanner {
         this.base = base;
     }
 
-    void addSource(CollectionUpdate.PlacedSource placed, ParallelMapper.Mapper<SourceFile, ContentHash> hashFunction)
+    void addSource(
+            CollectionUpdate.SourceAddition addition, ParallelMapper.Mapper<SourceFile, ContentHash> hashFunction)
             throws IOException {
-        List<SourceFile> files = placed.source().listFiles();
+        List<SourceFile> files = addition.source().listFiles();
         List<CollectionEntry> hashedEntries = ParallelMapper.mapElements(
                 files,
                 HASH_THREAD_COUNT,
                 file -> new CollectionEntry(
-                        new FileEntry(placed.prefix() + file.relativePath(), 0, file.sizeBytes()),
+                        new FileEntry(addition.prefix() + file.relativePath(), 0, file.sizeBytes()),
                         file.sizeBytes() == 0 ? null : hashFunction.mapElement(file),
                         Description.NONE));
         for (int index = 0; index < files.size(); index++) {

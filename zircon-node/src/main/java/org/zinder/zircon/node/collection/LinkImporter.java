@@ -24,13 +24,13 @@ final class LinkImporter {
         this.directories = directories;
     }
 
-    List<CollectionEntry> importLinks(List<CollectionUpdate.PlacedLink> links, CollectionReader base)
+    List<CollectionEntry> importLinks(List<CollectionUpdate.LinkAddition> links, CollectionReader base)
             throws IOException {
         Map<String, CollectionEntry> baseEntries = base.findEntries(
-                links.stream().map(CollectionUpdate.PlacedLink::path).sorted().toList());
+                links.stream().map(CollectionUpdate.LinkAddition::path).sorted().toList());
         List<CollectionEntry> entries = new ArrayList<>();
         Map<LinkTarget, List<String>> pathsByTarget = new LinkedHashMap<>();
-        for (CollectionUpdate.PlacedLink link : links) {
+        for (CollectionUpdate.LinkAddition link : links) {
             // A catalog that is given for every edition then costs fetches for its new links only.
             if (baseEntries.get(link.path()) instanceof CollectionEntry entry && isWholeFile(entry, link.target())) {
                 entries.add(entry);

@@ -255,14 +255,14 @@ class CollectionTest extends ClientFixture {
     void additionsOfTwoConcurrentPublishersAreBothKept() throws IOException {
         NameKey key = NameKey.generate(new SplittableRandom(1));
         createFiles("a.txt", "b.txt");
-        CollectionUpdate rivalUpdate =
+        CollectionUpdate concurrentUpdate =
                 new CollectionUpdate().addSource("", new LocalSource(input.resolve("a.txt"), null));
-        FutureTask<CollectionPublisher.Result> rival = new FutureTask<>(
-                () -> new CollectionPublisher(client, output, ProgressListener.NONE).publishToName(key, rivalUpdate));
-        new CollectionPublisher(client, state, (_, _) -> rival.run())
+        FutureTask<CollectionPublisher.Result> concurrentPublication = new FutureTask<>(() ->
+                new CollectionPublisher(client, output, ProgressListener.NONE).publishToName(key, concurrentUpdate));
+        new CollectionPublisher(client, state, (_, _) -> concurrentPublication.run())
                 .publishToName(
                         key, new CollectionUpdate().addSource("", new LocalSource(input.resolve("b.txt"), null)));
-        assertThat(listPaths(rival.resultNow().link())).containsExactly("a.txt");
+        assertThat(listPaths(concurrentPublication.resultNow().link())).containsExactly("a.txt");
         assertThat(listPaths(key.getLink())).containsExactly("a.txt", "b.txt");
     }
 

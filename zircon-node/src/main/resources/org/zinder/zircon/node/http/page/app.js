@@ -28,7 +28,7 @@ function openLink(link) {
 
 function showSignIn(reason) {
   sessionController.abort();
-  router.forgetRoutes();
+  router.clearRoutes();
   linkField.discardUndoHistory();
   Object.assign(getElement("show-home"), { hidden: true, onclick: null });
   getElement("status").replaceChildren();

@@ -26,7 +26,7 @@ export async function showPdf(viewer, file, context) {
     context.signal.throwIfAborted();
     const task = library.getDocument({ ...parameters, ...RESOURCE_URLS, password });
     task.onPassword = async (submitPassword, reason) => submitPassword(
-      (password = await askPassword(viewer, reason === library.PasswordResponses.INCORRECT_PASSWORD)));
+      (password = await promptForPassword(viewer, reason === library.PasswordResponses.INCORRECT_PASSWORD)));
     context.signal.addEventListener("abort", () => task.destroy());
     return task.promise;
   };
@@ -72,7 +72,7 @@ async function hasText(pdf) {
   return false;
 }
 
-function askPassword(viewer, isRetry) {
+function promptForPassword(viewer, isRetry) {
   const input = createElement("input", { id: "password", type: "password", autocomplete: "off", required: true });
   const label = isRetry ? "The password is wrong. Try again." : "This PDF is encrypted. Enter its password.";
   const form = viewer.appendChild(createElement("form", { className: "centered" },

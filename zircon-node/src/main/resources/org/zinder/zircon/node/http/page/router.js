@@ -37,7 +37,7 @@ export class Router {
     this.showCurrentRoute();
   }
 
-  forgetRoutes() {
+  clearRoutes() {
     this.#routesById.clear();
     this.showCurrentRoute();
   }

@@ -26,7 +26,7 @@ import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /** The simulator rethrows any exception of a node. {@code -Dzircon.seeds=N} runs more seeds. */
-class SenselessPeerTest {
+class FuzzingPeerTest {
     private static final int NODE_COUNT = 28;
     /** Simulated time for one reconciliation, or for one tunnel build when all exits have the same color. */
     private static final Duration MAX_UNREADY_DURATION = Duration.ofSeconds(5);
@@ -43,14 +43,14 @@ class SenselessPeerTest {
         try (SimulatedNetwork network = Networks.startNetwork(seed, NetworkProfile.REFERENCE, NODE_COUNT)) {
             List<SimulatedNode> honestNodes = List.copyOf(network.getNodes());
             List<ChunkKey> keys = Networks.saveChunks(network, honestNodes.getFirst(), 40);
-            SimulatedNode senselessNode = network.createNode(role);
+            SimulatedNode fuzzingNode = network.createNode(role);
             RandomGenerator random = new SplittableRandom(seed);
-            SenselessPeer peer = new SenselessPeer(
-                    senselessNode, random, new MessageGenerator(random, List.copyOf(network.getNodes()), keys));
-            senselessNode.setHostWrapper(host -> HostTap.wrapHost(host, peer));
-            senselessNode.start();
+            FuzzingPeer peer = new FuzzingPeer(
+                    fuzzingNode, random, new MessageGenerator(random, List.copyOf(network.getNodes()), keys));
+            fuzzingNode.setHostWrapper(host -> HostTap.wrapHost(host, peer));
+            fuzzingNode.start();
             network.setObserver((sender, _, message) -> {
-                if (!sender.equals(senselessNode) && !(message instanceof Message.TunnelFrame)) {
+                if (!sender.equals(fuzzingNode) && !(message instanceof Message.TunnelFrame)) {
                     assertEncodable(message);
                 }
             });
@@ -58,10 +58,7 @@ class SenselessPeerTest {
             for (int round = 0; round < 120; round++) {
                 SimulatedNode client = honestNodes.get(random.nextInt(NODE_COUNT));
                 ChunkKey key = keys.get(random.nextInt(keys.size()));
-                senselessNode
-                        .getProtocolNode()
-                        .getSharedSession()
-                        .fetch(key, ChunkSession.Urgency.INTERACTIVE, _ -> {});
+                fuzzingNode.getProtocolNode().getSharedSession().fetch(key, ChunkSession.Urgency.INTERACTIVE, _ -> {});
                 assertThat(network.fetch(client, key))
                         .as("fetch in round %d", round)
                         .isEqualTo(new FetchResult.Found(new SimulatedChunk(key)));
@@ -73,7 +70,7 @@ class SenselessPeerTest {
                     keys.add(chunk.getKey());
                 }
                 if (round % 40 == 39) {
-                    senselessNode.restart();
+                    fuzzingNode.restart();
                 }
                 network.runFor(Duration.ofSeconds(2));
                 assertThat(network.runUntil(() -> areAllReady(honestNodes), MAX_UNREADY_DURATION))

@@ -12,7 +12,7 @@ import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /** A node that follows the protocol, except that it replaces and adds messages, on links and inside tunnels. */
-final class SenselessPeer implements Interceptor {
+final class FuzzingPeer implements Interceptor {
     /** One message in this many is replaced, so that links and tunnels live long enough to reach their later states. */
     private static final int REPLACEMENT_INTERVAL = 5;
 
@@ -22,7 +22,7 @@ final class SenselessPeer implements Interceptor {
     private final Set<Link> knownLinks = new HashSet<>();
     private int drawnCount;
 
-    SenselessPeer(SimulatedNode node, RandomGenerator random, MessageGenerator generator) {
+    FuzzingPeer(SimulatedNode node, RandomGenerator random, MessageGenerator generator) {
         this.node = node;
         this.random = random;
         this.generator = generator;
