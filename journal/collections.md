@@ -53,7 +53,7 @@ such as that of `pdf` beside a rare word. A posting that a later Lucene fails to
 | Lists that are fetched whole in the first round | Round trips after the root to the first match: p95, maximum | Pages: p50, p95 |
 |---|---|---|
 | Those of up to 4 leaves | 4, 10 | 16, 35 |
-| **The shortest, up to 16 leaves together** | 3, 7 | 17, 36 |
+| The shortest, up to 16 leaves together ([refined below](#the-slowest-searches)) | 3, 7 | 17, 36 |
 
 Matches are not ranked, because ranking needs all postings of every word. The worst of 1,000 searches fetched 65 pages
 (2.1 MB) for its 20 matches.
@@ -73,8 +73,34 @@ resolves. On 24 real nodes at a load average of 55 to 68 on 32 cores, before tha
 | Listing | 1.53 / 1.97 | 2.38 / 2.98 |
 | Search | 2.34 / 3.29 | 3.14 / 4.16 |
 
-After it, both take the same time. A search still misses its p95 of 3 s by up to 0.15 s on that loaded machine, and was not
-measured on an idle one. Keeping pages between requests would save more, and would leave a reader's searches in memory, against `no-traces`.
+After it, both took the same time, and a search missed its p95 of 3 s by up to 0.15 s.
+
+## The slowest searches
+
+In a trace of 400 searches the medians were 0.53 s for index pages, 0.61 s for postings and 0.53 s for documents. Most of the
+slowest either waited for all 8 to 13 leaves of a common word, although a rare word had left few candidates, or began a list of
+17 leaves one round trip late. Now all lists share 16 leaves in the first round, the intersection is lazy, and a list is skipped
+once fewer candidates remain than it has leaves.
+
+One run of 400 requests for each row, at a load average of 40 to 55:
+
+| First line, p50 / p95 s | Search by the edition's link | Search by the name | Listing by the name |
+|---|---|---|---|
+| Before | 2.28 / 2.97 | 2.27 / 2.91 | 1.50 / 2.02 |
+| **Lazy intersection** | 2.24 / 2.81 | | |
+| **Also the root remembered with the name's edition** | | 1.89 / 2.45 | 1.04 / 1.45 |
+
+Every reader of an edition fetches its root, so remembering it shows nothing beyond the remembered link. Keeping other pages
+would leave a reader's searches in memory, against `no-traces`. A new test showed that `check --sample` then called a collection
+with a lost root intact, so it fetches the root again.
+
+Two options gained nothing that 400 searches can show. Each was switched on at random for half of them, at a load average of
+up to 109:
+
+| Time after the root, p50 / p95 s | Off | On |
+|---|---|---|
+| Request each page twice, and take the first answer | 1.72 / 2.44 | 1.75 / 2.58 |
+| Fetch the documents' index pages one round earlier | 1.74 / 2.58 | 1.73 / 2.52 |
 
 ## Finding what changed
 

@@ -30,6 +30,21 @@ of 43 on 32 cores:
 | 0.1.0 | 0.87, 0.69, 0.90 |
 | With syncing | 1.50, 1.83, 1.59 |
 
+The whole difference is the 5,000 syncs. A program that only writes and syncs those files, five times in turn at a load average
+of 88, on ext4 without a journal:
+
+| How the files are synced | Seconds: median, maximum |
+|---|---|
+| `Gatherers.mapConcurrent` with a window of 32, as above | 0.70, 0.96 |
+| The same with 256 | 0.37, 0.44 |
+| 8 platform threads | 0.79, 0.84 |
+| **32 platform threads** | 0.34, 0.39 |
+| 128; 512 platform threads | 0.35, 0.40; 1.14, 1.24 |
+| One `syncfs` | 0.10, 1.60 |
+
+`syncfs` also waits for what every other program has written, and exists only on Linux. With 32 platform threads the whole
+`get` took 1.66 to 2.13 s, against 2.31 to 2.67 s (six runs each, alternately, at a load average of 55).
+
 In a copy of a loop-mounted ext4 image, taken right after both builds had exited, the new build's directory was intact and
 that of 0.1.0 was absent. The test reads the JVM's `jdk.FileForce` events instead, which needs no privileges.
 
@@ -63,6 +78,10 @@ own files is refused, and the launcher occupies a closed stdout or stderr with a
 size limit of 0 does not bind a crash collector behind a pipe; Linux aborts such a dump at a limit of exactly 1 byte. The
 launcher also clears `coredump_filter`. The JVM sets the bits for mapped files again, but not those for anonymous memory.
 Only dumps to a file were tested.
+
+A cluster's nodes read the same options from `node.options`. `java -jar` cannot get them: a manifest holds no JVM options, and
+these are not writable at run time. Starting a second JVM would lose inherited descriptors, and leave a node running when
+the first is killed. So the JAR's entry point refuses to run without them, and prints them.
 
 ## Pasted links
 

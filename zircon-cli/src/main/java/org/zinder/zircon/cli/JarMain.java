@@ -4,7 +4,6 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 import java.util.List;
-import picocli.CommandLine.ExitCode;
 
 /**
  * The entry point of {@code java -jar}. Neither a manifest nor a running JVM can disable crash reports, so this class
@@ -24,7 +23,7 @@ public final class JarMain {
                     "zircon: a crash of this JVM would write links and requests to disk; run bin/zircon, or add"
                             + " these options before -jar: -XX:ErrorFile=" + ProcessBuilder.Redirect.DISCARD.file()
                             + " -XX:-CreateCoredumpOnCrash -XX:-DumpReplayDataOnError");
-            System.exit(ExitCode.USAGE);
+            System.exit(ExitCode.BAD_INPUT.getValue());
         }
         ZirconCommand.main(arguments);
     }
