@@ -16,6 +16,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Locations;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Counters;
 
@@ -40,9 +41,6 @@ final class PathCache {
      */
     private static final double FULL_CACHING_NETWORK_SIZE = 8_000;
 
-    /** The share falls linearly to 0 at this size. */
-    private static final double MIN_CACHING_NETWORK_SIZE = 1_000;
-
     private final Scheduler scheduler;
     private final IntSupplier networkSize;
     private final long keyOffset;
@@ -51,6 +49,7 @@ final class PathCache {
     private final Alarm expiryAlarm;
     private final LinkedHashMap<Lookup, Entry> entries = new LinkedHashMap<>(4, 0.75f, true);
     private final Map<Lookup, Loads> loadsByLookup = new HashMap<>(4);
+    private final Map<NodeId, Burst> burstsBySender = new HashMap<>(4);
 
     private record Lookup(ChunkKey key, ColorSet allowedColors) {}
 
@@ -60,13 +59,27 @@ final class PathCache {
         }
     }
 
-    private record Waiter(long arrivedAtNanos, Consumer<Answer> callback) {}
+    private record Waiter(NodeId sender, long arrivedAtNanos, Consumer<Answer> callback) {}
 
     /** The running calls to loaders for one lookup, and the requests that wait for the next answer. */
     private static final class Loads {
         final List<Waiter> waiters = new ArrayList<>(0);
         int runningCount;
         boolean lastAnswerNotFound;
+    }
+
+    /**
+     * Overlapping loads of different keys for one sender. They delay each other and divert each other to other next hops, so none of them
+     * is cached: its replayed latency would show that the chunk was part of a download ({@code deniable}).
+     */
+    private static final class Burst {
+        final ChunkKey firstKey;
+        int runningCount;
+        boolean hasSeveralKeys;
+
+        Burst(ChunkKey firstKey) {
+            this.firstKey = firstKey;
+        }
     }
 
     /** Past {@code capacityBytes} the least recently used chunk is evicted. */
@@ -80,40 +93,52 @@ final class PathCache {
     }
 
     /** Calls back with the cached chunk, or with the answer of {@code loader} or of a running call to it. */
-    void fetch(ChunkKey key, ColorSet allowedColors, Consumer<Consumer<Answer>> loader, Consumer<Answer> callback) {
+    void fetch(
+            NodeId sender,
+            ChunkKey key,
+            ColorSet allowedColors,
+            Consumer<Consumer<Answer>> loader,
+            Consumer<Answer> callback) {
         Lookup lookup = new Lookup(key, allowedColors);
         long startedAtNanos = scheduler.getNanoTime();
         if (entries.get(lookup) instanceof Entry entry && !entry.isStale(startedAtNanos)) {
             counters.increment(Counters.Event.CACHE_HITS);
-            answerMasked(new Waiter(startedAtNanos, callback), entry);
+            answerMasked(new Waiter(sender, startedAtNanos, callback), entry);
             return;
         }
         Loads loads = loadsByLookup.computeIfAbsent(lookup, _ -> new Loads());
         // A not-found answer is never shared, so waiting for one would only add a round trip at every hop.
         if (loads.runningCount == 0 || loads.lastAnswerNotFound) {
-            startLoad(lookup, loads, loader, callback);
+            startLoad(sender, lookup, loads, loader, callback);
         } else {
             counters.increment(Counters.Event.COALESCED_REQUESTS);
-            loads.waiters.add(new Waiter(startedAtNanos, callback));
+            loads.waiters.add(new Waiter(sender, startedAtNanos, callback));
         }
     }
 
-    private void startLoad(Lookup lookup, Loads loads, Consumer<Consumer<Answer>> loader, Consumer<Answer> callback) {
+    private void startLoad(
+            NodeId sender, Lookup lookup, Loads loads, Consumer<Consumer<Answer>> loader, Consumer<Answer> callback) {
         long startedAtNanos = scheduler.getNanoTime();
         loads.runningCount++;
+        Burst burst = burstsBySender.computeIfAbsent(sender, _ -> new Burst(lookup.key()));
+        burst.runningCount++;
+        burst.hasSeveralKeys |= !burst.firstKey.equals(lookup.key());
         loader.accept(answer -> {
+            if (--burst.runningCount == 0) {
+                burstsBySender.remove(sender);
+            }
             long nowNanos = scheduler.getNanoTime();
             Entry entry = new Entry(answer, nowNanos - startedAtNanos, nowNanos);
             List<Waiter> waiters = List.copyOf(loads.waiters);
             loads.waiters.clear();
             loads.lastAnswerNotFound = answer instanceof FetchResult.NotFound;
-            if (answer instanceof FetchResult.Found && isCacheable(lookup.key())) {
+            if (answer instanceof FetchResult.Found && !burst.hasSeveralKeys && isCacheable(lookup.key())) {
                 addEntry(lookup, entry);
             }
             for (Waiter waiter : waiters) {
                 if (answer instanceof FetchResult.NotFound) {
                     // The chunk may have been saved between the start of the first request and this one's arrival.
-                    startLoad(lookup, loads, loader, waiter.callback());
+                    startLoad(waiter.sender(), lookup, loads, loader, waiter.callback());
                 } else {
                     answerMasked(waiter, entry);
                 }
@@ -128,8 +153,7 @@ final class PathCache {
     /** A new draw for each fetch would leak: a repeated request would be a hit more often after an earlier fetch. */
     private boolean isCacheable(ChunkKey key) {
         return Locations.getClockwiseFraction(keyOffset, key.word1())
-                < (networkSize.getAsInt() - MIN_CACHING_NETWORK_SIZE)
-                        / (FULL_CACHING_NETWORK_SIZE - MIN_CACHING_NETWORK_SIZE);
+                < networkSize.getAsInt() / FULL_CACHING_NETWORK_SIZE;
     }
 
     /**

@@ -126,9 +126,9 @@ public final class Router {
         if (route.operation() instanceof Operation.Fetch(ChunkKey key)
                 && SignedChunk.isSeriesOrHintKey(key)
                 && route.hopLimit() >= MIN_CACHED_HOP_LIMIT) {
-            seriesBatcher.fetch(key, route.allowedColors(), loaded -> serveFetch(key, route, loaded), callback);
+            seriesBatcher.fetch(key, route.allowedColors(), loaded -> serveFetch(sender, key, route, loaded), callback);
         } else if (route.operation() instanceof Operation.Fetch(ChunkKey key)) {
-            serveFetch(key, route, callback);
+            serveFetch(sender, key, route, callback);
         } else if (route.operation() instanceof Operation.Insert insert
                 && destination.shouldCoordinateInsert(insert.key())) {
             destination.execute(insert, route.allowedColors(), callback);
@@ -155,7 +155,7 @@ public final class Router {
         return receiver.getQueueDelayNanos(FlowIds.DEFAULT) < MAX_QUEUE_DELAY_NANOS;
     }
 
-    private void serveFetch(ChunkKey key, Query.Route route, Consumer<Answer> callback) {
+    private void serveFetch(Peer sender, ChunkKey key, Query.Route route, Consumer<Answer> callback) {
         destination.readLocalChunk(key, chunk -> {
             if (chunk != null) {
                 counters.increment(Counters.Event.STORE_HITS);
@@ -163,7 +163,12 @@ public final class Router {
             } else if (route.hopLimit() < MIN_CACHED_HOP_LIMIT || SignedChunk.isSeriesOrHintKey(key)) {
                 forwardCloser(route, callback);
             } else {
-                cache.fetch(key, route.allowedColors(), loaded -> forwardCloser(route, loaded), callback);
+                cache.fetch(
+                        sender.getMember().id(),
+                        key,
+                        route.allowedColors(),
+                        loaded -> forwardCloser(route, loaded),
+                        callback);
             }
         });
     }

@@ -16,6 +16,7 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.support.Counters;
 
 class PathCacheTest {
@@ -82,7 +83,7 @@ class PathCacheTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 0, 0", "2750, 210, 290", "8000, 1000, 1000"})
+    @CsvSource({"200, 10, 40", "2000, 210, 290", "8000, 1000, 1000"})
     void smallNetworkCachesAFixedShareOfTheKeys(int size, int minCachedCount, int maxCachedCount) {
         networkSize = size;
         List<ChunkKey> keys = IntStream.range(0, 1_000)
@@ -93,6 +94,23 @@ class PathCacheTest {
 
         assertThat(cachedCount).isBetween(minCachedCount, maxCachedCount);
         assertThat(countHits(keys)).isEqualTo(cachedCount);
+    }
+
+    @Test
+    void overlappingLoadsOfOneSenderAreNotCachedButItsNextLoadIs() {
+        NodeId sender = new NodeId(0, 0);
+        List<ChunkKey> keys = IntStream.range(0, 3)
+                .mapToObj(index -> createChunk(index).getKey())
+                .toList();
+        fetchKey(sender, keys.get(0));
+        fixture.scheduler.runFor(LOAD_TIME.dividedBy(2));
+        fetchKey(sender, keys.get(1));
+        fixture.scheduler.runFor(LOAD_TIME);
+        fetchKey(sender, keys.get(2));
+        fixture.scheduler.runFor(LOAD_TIME);
+
+        assertThat(countHits(keys.subList(0, 2))).isZero();
+        assertThat(countHits(keys.subList(2, 3))).isOne();
     }
 
     private int countHits(List<ChunkKey> keys) {
@@ -110,10 +128,16 @@ class PathCacheTest {
         fixture.scheduler.runFor(LOAD_TIME.multipliedBy(2));
     }
 
-    /** A load answers with the value of {@code upstreamAnswer} at its start. */
+    /** Each key has a sender of its own. */
     private void fetchKey(ChunkKey key) {
+        fetchKey(new NodeId(key.word0(), key.word1()), key);
+    }
+
+    /** A load answers with the value of {@code upstreamAnswer} at its start. */
+    private void fetchKey(NodeId sender, ChunkKey key) {
         long startedAtNanos = fixture.scheduler.getNanoTime();
         cache.fetch(
+                sender,
                 key,
                 ColorSet.ALL,
                 callback -> {

@@ -54,7 +54,11 @@ final class CacheExperiment {
         int controlCount = trialCount / CONTROL_TRIAL_DIVISOR;
         experiment.installHops(Integer.MAX_VALUE);
         List<Trial> singleKeys = experiment.probeSingleKeys(trialCount);
+        long earlierHitCount = experiment.countCacheHits();
         List<Trial> documents = experiment.probeAsGuard(trialCount);
+        Share hitShare = Share.of(
+                experiment.countCacheHits() - earlierHitCount,
+                documents.stream().mapToLong(trial -> trial.probes().size()).sum() * CacheProbe.REQUEST_COUNT);
         experiment.installHops(1);
         List<Trial> hopLimitControl = experiment.probeSingleKeys(controlCount);
         experiment.installHops(CacheProbe.BYPASS_HOP_LIMIT + 1);
@@ -73,7 +77,14 @@ final class CacheExperiment {
                         "neighbor's document detected by a guard that times its keys",
                         documents,
                         experiment.probeAsGuard(controlCount),
-                        CacheProbe::listTimingFeatures));
+                        CacheProbe::listTimingFeatures),
+                Finding.createReported("requests of that guard which a path cache answered", hitShare));
+    }
+
+    private long countCacheHits() {
+        return network.getNodes().stream()
+                .mapToLong(node -> node.getProtocolNode().getStatus().counters().getOrDefault("cache_hits", 0L))
+                .sum();
     }
 
     private void installHops(int minUnmaskedHopLimit) {

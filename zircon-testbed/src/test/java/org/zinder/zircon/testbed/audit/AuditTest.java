@@ -23,7 +23,13 @@ class AuditTest {
     /** With fewer trials the sampling error of the guard's figure would reach the limit. */
     @Test
     void cacheProbesStayWithinTheirLimitsInASmallNetwork() throws Exception {
-        assertThat(Experiment.CACHE.run(new AuditOptions(200, 2_000, 1, NetworkProfile.REFERENCE, 1)))
+        List<Finding> findings = Experiment.CACHE.run(new AuditOptions(200, 2_000, 1, NetworkProfile.REFERENCE, 1));
+
+        assertThat(findings.getLast().measured().value())
+                .as("share of cache hits")
+                .isPositive();
+        assertThat(findings)
+                .filteredOn(finding -> finding.limit() != null)
                 .hasSize(3)
                 .allMatch(Finding::isPassed)
                 .allMatch(finding -> finding.control().value() > 0.7);
