@@ -16,7 +16,9 @@ public final class PendingRequest implements Cancellable {
     private final long sentAtNanos;
     private final long timeoutNanos;
     private @Nullable Cancellable timer;
+        private boolean acknowledgementAwaited;
     private boolean accepted;
+
     private boolean finished;
 
     PendingRequest(Peer peer, Scheduler scheduler, int requestId, Duration timeout, ResponseListener listener) {
@@ -42,6 +44,7 @@ public final class PendingRequest implements Cancellable {
     }
 
     void awaitAcknowledgement(long acknowledgementTimeoutNanos) {
+                acknowledgementAwaited = true;
         timer = scheduler.schedule(acknowledgementTimeoutNanos, this::checkAcknowledgement);
     }
 
@@ -50,7 +53,11 @@ public final class PendingRequest implements Cancellable {
     }
 
     void markAccepted() {
+                if (acknowledgementAwaited && !accepted) {
+            listener.onAcknowledgedInTime();
+        }
         accepted = true;
+
     }
 
     void complete(Answer answer) {
@@ -61,6 +68,7 @@ public final class PendingRequest implements Cancellable {
     }
 
     private void checkAcknowledgement() {
+                acknowledgementAwaited = false;
         failAfter(sentAtNanos + timeoutNanos - scheduler.getNanoTime());
         if (!accepted) {
             peer.suspectIfSilentSince(sentAtNanos);

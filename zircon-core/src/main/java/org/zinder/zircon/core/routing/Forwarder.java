@@ -40,7 +40,9 @@ final class Forwarder {
     private final Transport transport;
     private final NextHopSelector selector;
     private final Counters counters;
-    private final TokenBucket rerouteBudget;
+        private final TokenBucket rerouteBudget;
+    private final DuplicateBudget duplicateBudget;
+
     private int openInsertCount;
 
     Forwarder(Host host, NextHopSelector selector, Counters counters) {
@@ -48,6 +50,7 @@ final class Forwarder {
         this.selector = selector;
         this.counters = counters;
         this.rerouteBudget = new TokenBucket(host.scheduler(), REROUTE_BURST, REROUTES_PER_SECOND);
+        this.duplicateBudget = new DuplicateBudget(host.scheduler());
     }
 
     static TrafficClass getTrafficClass(Operation operation) {
@@ -127,10 +130,19 @@ final class Forwarder {
                     this));
         }
 
+                @Override
+        public void onAcknowledgedInTime() {
+            if (route.operation() instanceof Operation.OnChunk) {
+                duplicateBudget.recordTimelyAcknowledgement();
+            }
+        }
+
         /** On an overloaded host, maintenance has one open attempt per hop, so it cannot multiply along its path. */
         @Override
-        public void onAcknowledgementMissed() {
-            if (route.operation() instanceof Operation.OnChunk || !transport.isOverloaded()) {
+                public void onAcknowledgementMissed() {
+            if (route.operation() instanceof Operation.OnChunk
+                    ? canReroute() && duplicateBudget.tryAcquire(triedPeers.getLast()::isSuspected)
+                    : !transport.isOverloaded()) {
                 reroute();
             }
         }
@@ -157,8 +169,12 @@ final class Forwarder {
             }
         }
 
+                private boolean canReroute() {
+            return !finished && !deadEndReached && triedPeers.size() < MAX_ATTEMPTS;
+        }
+
         private void reroute() {
-            if (!finished && !deadEndReached && triedPeers.size() < MAX_ATTEMPTS && rerouteBudget.tryAcquire()) {
+            if (canReroute() && rerouteBudget.tryAcquire()) {
                 counters.increment(Counters.Event.REROUTED_REQUESTS);
                 startAttempt();
             }

@@ -1,0 +1,54 @@
+package org.zinder.zircon.core.routing;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.support.TokenBucket;
+
+/**
+ * Limits the chunk requests that one hop repeats after a missed acknowledgement. A duplicate that bypasses a crashed peer
+ * replaces its original. One that bypasses a congested peer doubles the rest of the path, and can do so again at each
+ * hop. So only timely acknowledgements earn duplicates, and one whose peer proves to be alive costs extra. See
+ * {@code journal/overload.md}.
+ */
+final class DuplicateBudget {
+    /** An exit sends about 30 fetches of a document at once, of which the crash of a fifth silences up to this many. */
+    static final int BURST = 12;
+
+    /** A peer that has sent nothing for this long after the duplicate counts as crashed. */
+    static final Duration LIVENESS_CHECK_DELAY = Duration.ofSeconds(1);
+
+    /** The crash of a fifth needs 0.25. */
+    private static final double TOKENS_PER_ACKNOWLEDGEMENT = 0.4;
+
+    /** Most nodes forward less than one request a second, so a higher rate would exceed the whole network's load. */
+    private static final double TOKENS_PER_SECOND = 0.05;
+
+    /** With this surcharge, congestion adds at most a tenth to the requests of each hop. */
+    private static final int LIVE_PEER_EXTRA_TOKENS = 3;
+
+    private final Scheduler scheduler;
+    private final TokenBucket tokens;
+
+    DuplicateBudget(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.tokens = new TokenBucket(scheduler, BURST, TOKENS_PER_SECOND);
+    }
+
+    void recordTimelyAcknowledgement() {
+        tokens.deposit(TOKENS_PER_ACKNOWLEDGEMENT);
+    }
+
+    /** {@code peerSilent} tells whether the bypassed peer has still sent nothing. */
+    boolean tryAcquire(BooleanSupplier peerSilent) {
+        if (!tokens.tryAcquire()) {
+            return false;
+        }
+        scheduler.schedule(LIVENESS_CHECK_DELAY, () -> {
+            if (!peerSilent.getAsBoolean()) {
+                tokens.consume(LIVE_PEER_EXTRA_TOKENS);
+            }
+        });
+        return true;
+    }
+}
