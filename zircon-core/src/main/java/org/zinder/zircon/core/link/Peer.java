@@ -59,6 +59,7 @@ public final class Peer implements Neighbor, Link.Listener {
     private int spareHoldCount;
     private int servedRequestCount;
     private long lastReceivedAtNanos;
+    private long minRoundTripNanos = Long.MAX_VALUE;
     private @Nullable Contact contact;
     private boolean hasRingPosition;
     private boolean ringNeighbor;
@@ -270,6 +271,7 @@ public final class Peer implements Neighbor, Link.Listener {
         }
         suspected = false;
         lastReceivedAtNanos = scheduler.getNanoTime();
+        minRoundTripNanos = Math.min(minRoundTripNanos, link.getRoundTripNanos());
         switch (message) {
             case Message.Unknown() -> {}
             case Message.Accepted(int requestId) -> {
@@ -339,6 +341,10 @@ public final class Peer implements Neighbor, Link.Listener {
 
     void setDuplicate(boolean isDuplicate) {
         duplicate = isDuplicate;
+    }
+
+    long getMinRoundTripNanos() {
+        return minRoundTripNanos;
     }
 
     long getOpenedAtNanos() {

@@ -16,7 +16,7 @@ public final class PendingRequest implements Cancellable {
     private final long sentAtNanos;
     private final long timeoutNanos;
     private @Nullable Cancellable timer;
-        private boolean acknowledgementAwaited;
+    private boolean acknowledgementMissed;
     private boolean accepted;
 
     private boolean finished;
@@ -44,7 +44,7 @@ public final class PendingRequest implements Cancellable {
     }
 
     void awaitAcknowledgement(long acknowledgementTimeoutNanos) {
-                acknowledgementAwaited = true;
+
         timer = scheduler.schedule(acknowledgementTimeoutNanos, this::checkAcknowledgement);
     }
 
@@ -53,11 +53,11 @@ public final class PendingRequest implements Cancellable {
     }
 
     void markAccepted() {
-                if (acknowledgementAwaited && !accepted) {
-            listener.onAcknowledgedInTime();
+        if (!accepted) {
+            listener.onAcknowledged(
+                    acknowledgementMissed, scheduler.getNanoTime() - sentAtNanos - peer.getMinRoundTripNanos());
         }
         accepted = true;
-
     }
 
     void complete(Answer answer) {
@@ -68,9 +68,10 @@ public final class PendingRequest implements Cancellable {
     }
 
     private void checkAcknowledgement() {
-                acknowledgementAwaited = false;
+
         failAfter(sentAtNanos + timeoutNanos - scheduler.getNanoTime());
         if (!accepted) {
+            acknowledgementMissed = true;
             peer.suspectIfSilentSince(sentAtNanos);
             listener.onAcknowledgementMissed();
         }

@@ -1,14 +1,18 @@
 package org.zinder.zircon.core.link;
 
-import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.Message;
 
 /** Follows one request that the receiver acknowledges with {@link Message.Accepted} before it answers. */
 public interface ResponseListener {
     /** The answer, or retry-later on a timeout, a closed link or a full queue. {@code accepted} tells if it arrived. */
     void onAnswer(Answer answer, boolean accepted);
 
-        default void onAcknowledgedInTime() {}
+    /**
+     * {@code late} tells if {@link #onAcknowledgementMissed} was called before. {@code excessDelayNanos} is the time beyond
+     * the link's lowest round trip.
+     */
+    default void onAcknowledged(boolean late, long excessDelayNanos) {}
 
     /** No acknowledgement arrived within a few round trips. The request stays open. */
     default void onAcknowledgementMissed() {}

@@ -39,15 +39,17 @@ final class Forwarder {
 
     private final Transport transport;
     private final NextHopSelector selector;
+    private final CongestionEstimator congestion;
     private final Counters counters;
-        private final TokenBucket rerouteBudget;
+    private final TokenBucket rerouteBudget;
     private final DuplicateBudget duplicateBudget;
 
     private int openInsertCount;
 
-    Forwarder(Host host, NextHopSelector selector, Counters counters) {
+    Forwarder(Host host, NextHopSelector selector, CongestionEstimator congestion, Counters counters) {
         this.transport = host.transport();
         this.selector = selector;
+        this.congestion = congestion;
         this.counters = counters;
         this.rerouteBudget = new TokenBucket(host.scheduler(), REROUTE_BURST, REROUTES_PER_SECOND);
         this.duplicateBudget = new DuplicateBudget(host.scheduler());
@@ -130,16 +132,20 @@ final class Forwarder {
                     this));
         }
 
-                @Override
-        public void onAcknowledgedInTime() {
-            if (route.operation() instanceof Operation.OnChunk) {
+        @Override
+        public void onAcknowledged(boolean late, long excessDelayNanos) {
+            // An insert's acknowledgement waits for the upload of its chunk.
+            if (!(route.operation() instanceof Operation.Insert)) {
+                congestion.recordAcknowledgement(excessDelayNanos);
+            }
+            if (!late && route.operation() instanceof Operation.OnChunk) {
                 duplicateBudget.recordTimelyAcknowledgement();
             }
         }
 
         /** On an overloaded host, maintenance has one open attempt per hop, so it cannot multiply along its path. */
         @Override
-                public void onAcknowledgementMissed() {
+        public void onAcknowledgementMissed() {
             if (route.operation() instanceof Operation.OnChunk
                     ? canReroute() && duplicateBudget.tryAcquire(triedPeers.getLast()::isSuspected)
                     : !transport.isOverloaded()) {
@@ -169,7 +175,7 @@ final class Forwarder {
             }
         }
 
-                private boolean canReroute() {
+        private boolean canReroute() {
             return !finished && !deadEndReached && triedPeers.size() < MAX_ATTEMPTS;
         }
 

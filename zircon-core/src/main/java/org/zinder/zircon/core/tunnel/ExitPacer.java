@@ -8,12 +8,15 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.routing.CongestionEstimator;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
- * Starts the bulk fetches of all tunnels that end at this node only as fast as its uplink passes their chunks on. Under
+ * Starts the bulk fetches of all tunnels that end at this node only as fast as its uplink passes their chunks on, and
+ * slower while its peers are congested. Under
  * overload requests then wait here, where they take no memory and can be cancelled, and not as chunks in the queues of
  * holders, where they would delay everyone. Tunnels take turns.
  */
@@ -26,13 +29,18 @@ final class ExitPacer {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(30);
 
+    private final Scheduler scheduler;
     private final Transport transport;
+    private final CongestionEstimator congestion;
     private final Alarm alarm;
     private final SequencedMap<Exit, Deque<Consumer<Runnable>>> waitingFetches = new LinkedHashMap<>(0);
     private int openCount;
+    private long nextStartNanos = Long.MIN_VALUE;
 
-    ExitPacer(Host host) {
+    ExitPacer(Host host, CongestionEstimator congestion) {
+        this.scheduler = host.scheduler();
         this.transport = host.transport();
+        this.congestion = congestion;
         this.alarm = new Alarm(host.scheduler(), this::startFetches);
     }
 
@@ -48,12 +56,16 @@ final class ExitPacer {
     }
 
     private void startFetches() {
-        while (hasCapacity()
+        while (nextStartNanos <= scheduler.getNanoTime()
+                && hasCapacity()
                 && waitingFetches.pollFirstEntry() instanceof Map.Entry<Exit, Deque<Consumer<Runnable>>> turn) {
             Consumer<Runnable> fetch = turn.getValue().removeFirst();
             if (!turn.getValue().isEmpty()) {
                 waitingFetches.put(turn.getKey(), turn.getValue());
             }
+            // Several intervals may end within one poll.
+            nextStartNanos = Math.max(nextStartNanos, scheduler.getNanoTime() - POLL_INTERVAL.toNanos())
+                    + congestion.getFetchIntervalNanos();
             openCount++;
             fetch.accept(() -> openCount--);
         }
