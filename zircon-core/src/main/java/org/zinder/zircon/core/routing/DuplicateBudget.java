@@ -16,7 +16,7 @@ final class DuplicateBudget {
     static final int BURST = 12;
 
     /** A peer that has sent nothing for this long after the duplicate counts as crashed. */
-    static final Duration LIVENESS_CHECK_DELAY = Duration.ofSeconds(1);
+    private static final Duration LIVENESS_CHECK_DELAY = Duration.ofSeconds(1);
 
     /** The crash of a fifth needs 0.25. */
     private static final double TOKENS_PER_ACKNOWLEDGEMENT = 0.4;
