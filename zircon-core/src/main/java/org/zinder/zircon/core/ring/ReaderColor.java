@@ -17,7 +17,7 @@ final class ReaderColor {
     private @Nullable Seed entrySeed;
     private boolean committed = true;
     private boolean committedBeforeStart = true;
-    private int committedDialCount;
+    private int seedDialCount;
 
     /** {@code stateSaver} saves the node's state, and runs its argument once that is durable. */
     ReaderColor(PeerTable peers, Consumer<Runnable> stateSaver) {
@@ -63,7 +63,7 @@ final class ReaderColor {
     }
 
     void onSeedDialed() {
-        committedDialCount += committed ? 1 : 0;
+        seedDialCount++;
     }
 
     /**
@@ -71,7 +71,7 @@ final class ReaderColor {
      * takes its color if that was her only dial. Otherwise two colors may have her address, and she stops reading.
      */
     void onOtherColorProved(Seed seed) {
-        if (!committedBeforeStart && committedDialCount == 1) {
+        if (!committedBeforeStart && seedDialCount == 1) {
             commitToSeed(seed);
         } else {
             entrySeed = seed;

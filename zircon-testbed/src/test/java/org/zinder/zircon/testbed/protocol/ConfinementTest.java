@@ -251,6 +251,33 @@ class ConfinementTest {
     }
 
     @Test
+    void secondAddedSeedDoesNotReplaceTheColorOfOneThatClosedItsLink() {
+        List<SimulatedNode> readers = new ArrayList<>();
+        Set<SimulatedNode> exposedReaders = new HashSet<>();
+        SimulatedNode closingSeed = network.getNodes().get(4);
+        closingSeed.crash();
+        closingSeed.startHost().transport().listen(link -> {
+            readers.stream()
+                    .filter(reader -> reader.getAddress().equals(link.getRemoteAddress()))
+                    .forEach(exposedReaders::add);
+            link.close();
+        });
+        network.setSettingsOperator(settings -> settings.withAddedSeeds(
+                getNodes(4, 5).stream().map(SimulatedNode::getAddress).toList()));
+        // With its entry seed revoked, a reader's next dial can go to the other added seed.
+        Bulletin revocation = Bulletin.INITIAL
+                .createSuccessor()
+                .withRevocation(closingSeed.getMember().id());
+        for (int count = 0; count < 16; count++) {
+            readers.add(network.addNode(Role.READER));
+            readers.getLast().getProtocolNode().offerBulletin(signBulletin(revocation));
+        }
+        network.runFor(JOIN_TIME);
+
+        assertThat(exposedReaders).isNotEmpty().allSatisfy(reader -> assertStoppedWithColor(reader, Color.RED));
+    }
+
+    @Test
     void readerAnswersNoDial() {
         SimulatedNode reader = createReader();
         restartAndJoin(reader);
