@@ -118,10 +118,10 @@ For `--seed` after the commitment there were four options. None has a measurable
 | Never dial it | Safe, but users try `--seed` only after a failure, so it would never work for a reader. |
 | Dial it, close a link of another color, and continue | That node has her address and may later see her keys. |
 | Let the user state the color | A typing error would be trusted. |
-| Dial it last, and stop for good if it proves another color | Chosen. Up to 7 seeds share a color, so the usual move of a seed works. |
+| Dial it last, and stop for good if it answers with another color | Chosen. Up to 7 seeds share a color, so the usual move of a seed works. |
 
-Stopping needs the signed address too. Otherwise a malicious seed could forward a dial, make her delete her state, and see her keys
-in her next color. An added seed that withholds its proof gains no more than one that stays silent.
+At a listed address, stopping needs the signed address too. Otherwise a malicious seed could forward a dial, make her delete her
+state, and see her keys in her next color. An added seed needs none: an honest one may be dialed at a LAN address that it has not signed.
 
 A listed color can be wrong only if the operator runs another invite at the seed's address. Refusing to run such a node would close
 that, but the 0.1.0 manual starts seeds with arbitrary invites, and a node behind a host name or NAT cannot tell that it is a seed.

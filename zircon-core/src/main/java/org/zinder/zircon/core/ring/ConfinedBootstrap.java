@@ -103,7 +103,7 @@ final class ConfinedBootstrap {
     }
 
     void onPeerChanged(Peer peer) {
-        if (!readerColor.isCommitted()) {
+        if (newReader) {
             respondingSeed = peer.getMember();
         }
         if (peers.isConfined() && !peer.isOnRing() && failedRoundCount == 0) {
@@ -184,6 +184,7 @@ final class ConfinedBootstrap {
             Cancellable hedge =
                     host.scheduler().schedule(SEED_HEDGE_DELAY, () -> dialSeeds(candidates, HEDGED_SEED_COUNT));
             openSeedDialCount++;
+            respondingSeed = null;
             readerColor.onSeedDialed();
             dialer.dial(seed.address(), peer -> {
                 openSeedDialCount--;
@@ -192,7 +193,12 @@ final class ConfinedBootstrap {
                     // A handshake can time out on a lossy link, and the next round waits for the dials to dead seeds.
                     candidates.addLast(seed);
                 }
-                if (peer != null) {
+                Member responder = peer != null ? peer.getMember() : respondingSeed;
+                if (seed.identity() == null && responder != null && isOtherColor(responder)) {
+                    // No invite gives the color of an added seed, so this needs no signed address.
+                    candidates.clear();
+                    readerColor.stopReading(new Seed(seed.address(), Seed.Identity.of(responder)));
+                } else if (peer != null) {
                     candidates.clear();
                     onSeedLinked(new Seed(seed.address(), Seed.Identity.of(peer.getMember())), peer);
                 } else if (!readerColor.isCommitted() && respondingSeed != null) {
@@ -210,8 +216,12 @@ final class ConfinedBootstrap {
         return candidates.peekFirst() instanceof Seed next && (next.identity() != null || openSeedDialCount == 0);
     }
 
+    private boolean isOtherColor(Member member) {
+        return readerColor.isCommitted() && member.color() != peers.getSelf().color();
+    }
+
     private void onSeedLinked(Seed seed, Peer peer) {
-        if (readerColor.isCommitted() && !seed.hasColor(peers.getSelf().color())) {
+        if (isOtherColor(peer.getMember())) {
             checkSeedOfOtherColor(seed, peer);
             return;
         }

@@ -74,9 +74,14 @@ final class ReaderColor {
         if (!committedBeforeStart && seedDialCount == 1) {
             commitToSeed(seed);
         } else {
-            entrySeed = seed;
-            peers.markColorConflict();
-            saveState(() -> {});
+            stopReading(seed);
         }
+    }
+
+    /** Records that {@code seed}, which has another color, has the reader's address too. */
+    void stopReading(Seed seed) {
+        entrySeed = seed;
+        peers.markColorConflict();
+        saveState(() -> {});
     }
 }

@@ -157,6 +157,20 @@ class ConfinementTest {
     }
 
     @Test
+    void addedSeedOfAnotherColorStopsTheReaderAlsoAtAnUnsignedAddress() {
+        SimulatedNode reader = startReaderWithSilentSeed();
+        setAddedSeed(6);
+        reader.setHostWrapper(host -> ForwardedDials.wrapHost(
+                host,
+                network.getNodes().get(6).getAddress(),
+                network.getNodes().get(5).getAddress()));
+        reader.restart();
+        network.runFor(JOIN_TIME);
+
+        assertStoppedWithColor(reader, Color.RED);
+    }
+
+    @Test
     void addedSeedOfTheColorOfASilentSeedAdmitsTheReader() {
         SimulatedNode reader = startReaderWithSilentSeed();
         setAddedSeed(4);
@@ -263,7 +277,7 @@ class ConfinementTest {
             link.close();
         });
         network.setSettingsOperator(settings -> settings.withAddedSeeds(
-                getNodes(4, 5).stream().map(SimulatedNode::getAddress).toList()));
+                getNodes(5, 4).stream().map(SimulatedNode::getAddress).toList()));
         // With its entry seed revoked, a reader's next dial can go to the other added seed.
         Bulletin revocation = Bulletin.INITIAL
                 .createSuccessor()
