@@ -142,9 +142,52 @@ density without any of these changes. Each is one run.
 The price is a slower merge on saturated hosts. With 6,000 real nodes a sampled host had most nodes synced after 70 s instead of 20,
 and inserts took up to 14 s meanwhile. A seed that lags also admits fewer joiners, which I did not measure.
 
+## A crowd beyond the hosts' capacity
+
+[40,000 nodes on 200 machines](full-scale-run.md#40000-nodes-on-200-machines) went from 100% to 0% within 10 s of the crowd's start.
+I had blamed the processors. But the hosts sent 25 to 45% more bytes than they received, so datagrams were dropped between them:
+each machine's network tunnel is one thread. No node can see that queue, and QUIC does not drain it either, because each of a
+host's 38,000 links sends one chunk within its initial window.
+
+The reroute budget did not bind. It allowed each node a burst of 100 and one more a second, where a node forwards 0.3 fetches
+a second at peak. So the network could reroute ten times its peak load for ever, and each copy brought back 32 KiB.
+
+The rehearsals had passed because they stayed below the capacity, not because their paths were shorter. So the reproduction
+exceeds it: 2,000 nodes on 10 machines of 8 cores, with 16 single chunks a second on each host, and a crowd for 40 s. The goal's
+crowd is 0.5 downloads a second for 200 nodes. The build that had collapsed passed at 0.6 and at 1.1, where the first datagrams were
+dropped at 80 MB/s. The table is at 1.7, with one run for each row, and ranges over 2 to 4 hosts.
+
+| Variant | Single chunks within 5 s | Documents failed, of 68 | Reroutes a second | Tunnels left, of 2,400 |
+|---|---|---|---|---|
+| afd06b0 | 25-27% | 25-36 | 800-1,100 | 1,140 |
+| `DuplicateBudget` | 26-33% | 7-9 | 100-230 | 1,680 |
+| And exits slow down on missed acknowledgements | 31-37% | 0-2 | 120-170 | 1,840 |
+| The same, with the nodes at `nice` 10 | 32-36% | 2-4 | 120-160 | 1,770 |
+| Instead on acknowledgements 200 ms over the lowest round trip; at most 2 s between fetches | 80-84% | 0 | 110-160 | 2,410 |
+| 120 ms; 2 s | 96-98% | 0 | 80-140 | 2,480 |
+| 90 ms; 3 s | 99.7-100% | 0 | 50-90 | 2,430 |
+| **120 ms; 4 s, reached at 45% delayed and not at 50%** | **99.4-99.8%** | 0 | 50-130 | 2,480 |
+
+The rows from the third on also have the longer keepalive interval. The last two reused the processes of the two before, whose code
+was then compiled, so a part of their gain is not the parameters'. Their median document took 7 to 12 s.
+
+- **Bounding the duplicates was not enough**, although it was my whole plan. It removes the multiplication, but a load above the
+  capacity still fills the queue, and readers then repeat as many requests as they start.
+- **Missed acknowledgements were the wrong signal.** Their timeout includes the lag and the smoothed round trip, so under
+  congestion most still arrive in time. The signal needs a base that congestion does not move.
+- **The exit is the place to shed.** A request that waits there costs nothing and can be cancelled, the readers' duplicates wait
+  there too, and single chunks bypass the queue. A reader has too few samples: she fetches one document in minutes.
+- I chose 120 ms over 90, because a full uplink or downlink adds up to 100 ms by itself.
+- One pause of an exit would delay 30 acknowledgements at once, so the estimate now takes at most one sample in 40 ms. The
+  table predates that.
+
+Below the capacity it costs nothing that I could measure. With 1,000 simulated nodes and seed 3, before and after: document p99
+2.55 and 2.53 s in the minute after a crash, 8.19 and 8.11 s on `mixed`, and identical results at 25 times the peak load. Four downloads of
+200 MB from 16 loopback nodes, at a load average of 60, took 7.7 to 8.9 s and 6.3 to 7.5 s.
+
 ## Limits
 
-- Nothing refuses fetches when they alone exceed the CPU. With 86 to 91% busy before the fault, about 10% failed after it.
+- Nothing refuses single chunks or inserts when they alone exceed the CPU. With 86 to 91% busy before the fault, about 10% failed after it.
 - Documents are slower on saturated hosts, since a node has fewer tunnels: up to 8.6 s among 44 in the last real run.
 - A node sees only its own lag. One slow machine among idle ones is bypassed by reroutes, as before.
 - Repair yields for the first 4 minutes of a backlog only. Without that limit, lasting overload would have made it slower
