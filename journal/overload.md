@@ -178,8 +178,9 @@ was then compiled, so a part of their gain is not the parameters'. Their median 
 - **The exit is the place to shed.** A request that waits there costs nothing and can be cancelled, the readers' duplicates wait
   there too, and single chunks bypass the queue. A reader has too few samples: she fetches one document in minutes.
 - I chose 120 ms over 90, because a full uplink or downlink adds up to 100 ms by itself.
-- One pause of an exit would delay 30 acknowledgements at once, so the estimate now takes at most one sample in 40 ms. The
-  table predates that.
+- One pause of an exit would delay 30 acknowledgements at once, so the estimate now takes at most one sample in 40 ms.
+- A review found that one member could stall every exit that it links to, by acknowledging 7 reflected lookups late. A member is
+  now ignored for 20 s after a delayed sample. The table predates both rules.
 
 Below the capacity it costs nothing that I could measure. With 1,000 simulated nodes and seed 3, before and after: document p99
 2.55 and 2.53 s in the minute after a crash, 8.19 and 8.11 s on `mixed`, and identical results at 25 times the peak load. Four downloads of

@@ -55,7 +55,7 @@ public final class PendingRequest implements Cancellable {
     void markAccepted() {
         if (!accepted) {
             listener.onAcknowledged(
-                    acknowledgementMissed, scheduler.getNanoTime() - sentAtNanos - peer.getMinRoundTripNanos());
+                    peer, acknowledgementMissed, scheduler.getNanoTime() - sentAtNanos - peer.getMinRoundTripNanos());
         }
         accepted = true;
     }

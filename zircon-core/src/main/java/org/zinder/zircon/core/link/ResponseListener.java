@@ -12,7 +12,7 @@ public interface ResponseListener {
      * {@code late} tells if {@link #onAcknowledgementMissed} was called before. {@code excessDelayNanos} is the time beyond
      * the link's lowest round trip.
      */
-    default void onAcknowledged(boolean late, long excessDelayNanos) {}
+    default void onAcknowledged(Peer peer, boolean late, long excessDelayNanos) {}
 
     /** No acknowledgement arrived within a few round trips. The request stays open. */
     default void onAcknowledgementMissed() {}

@@ -1,7 +1,10 @@
 package org.zinder.zircon.core.routing;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.model.NodeId;
 
 /**
  * Estimates the congestion that no queue of this node shows, as the share of recent acknowledgements that were delayed. A
@@ -26,6 +29,10 @@ public final class CongestionEstimator {
     private static final double FULL_CONGESTION_SHARE = 0.45;
 
     private final Scheduler scheduler;
+
+    /** Each is ignored for a half-life, so one member alone cannot raise the share above the tolerated one. */
+    private final Set<NodeId> delayedPeers = new HashSet<>(0);
+
     private double delayedShare;
     private long sampledAtNanos;
 
@@ -42,11 +49,15 @@ public final class CongestionEstimator {
     }
 
     /** {@code excessDelayNanos} is the time that the acknowledgement took beyond its link's lowest round trip. */
-    void recordAcknowledgement(long excessDelayNanos) {
-        if (scheduler.getNanoTime() - sampledAtNanos >= MIN_SAMPLE_INTERVAL.toNanos()) {
+    void recordAcknowledgement(NodeId peer, long excessDelayNanos) {
+        if (scheduler.getNanoTime() - sampledAtNanos >= MIN_SAMPLE_INTERVAL.toNanos() && !delayedPeers.contains(peer)) {
             boolean delayed = excessDelayNanos > MAX_EXCESS_DELAY.toNanos();
             delayedShare = (1 - SAMPLE_WEIGHT) * getDecayedShare() + (delayed ? SAMPLE_WEIGHT : 0);
             sampledAtNanos = scheduler.getNanoTime();
+            if (delayed) {
+                delayedPeers.add(peer);
+                scheduler.schedule(HALF_LIFE, () -> delayedPeers.remove(peer));
+            }
         }
     }
 

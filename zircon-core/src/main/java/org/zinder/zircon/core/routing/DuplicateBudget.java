@@ -45,7 +45,8 @@ final class DuplicateBudget {
             return false;
         }
         scheduler.schedule(LIVENESS_CHECK_DELAY, () -> {
-            if (!peerSilent.getAsBoolean()) {
+            // A larger debt would let one slow peer block the bypass of crashed ones for minutes.
+            if (!peerSilent.getAsBoolean() && tokens.getTokens() >= 0) {
                 tokens.consume(LIVE_PEER_EXTRA_TOKENS);
             }
         });

@@ -133,10 +133,10 @@ final class Forwarder {
         }
 
         @Override
-        public void onAcknowledged(boolean late, long excessDelayNanos) {
+        public void onAcknowledged(Peer peer, boolean late, long excessDelayNanos) {
             // An insert's acknowledgement waits for the upload of its chunk.
             if (!(route.operation() instanceof Operation.Insert)) {
-                congestion.recordAcknowledgement(excessDelayNanos);
+                congestion.recordAcknowledgement(peer.getMember().id(), excessDelayNanos);
             }
             if (!late && route.operation() instanceof Operation.OnChunk) {
                 duplicateBudget.recordTimelyAcknowledgement();
