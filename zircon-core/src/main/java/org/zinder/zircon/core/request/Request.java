@@ -39,7 +39,6 @@ final class Request implements Cancellable {
     private final BiConsumer<Answer, ColorSet> callback;
     private final Set<Peer> triedGuards = new HashSet<>(2);
     private final int firstOmittedIndex;
-    private final int groupIndex;
     private int brokenAttemptCount;
     private boolean finished;
 
@@ -52,7 +51,6 @@ final class Request implements Cancellable {
             BiConsumer<Answer, ColorSet> callback) {
         this.owner = owner;
         this.group = group;
-        this.groupIndex = group.addRequest();
         this.plan = plan;
         this.submittedAtNanos = host.scheduler().getNanoTime();
         this.fixedDeadlineNanos = fixedDeadlineNanos;
@@ -71,10 +69,6 @@ final class Request implements Cancellable {
     /** An urgent request ignores flow control. */
     boolean isUrgent() {
         return fixedDeadlineNanos != RequestScheduler.NO_DEADLINE || plan.path() == RequestPlan.Path.WITHIN_COLORS;
-    }
-
-    boolean isSpare() {
-        return group.isSpare(groupIndex);
     }
 
     /** Whether the only attempt is repeated once it is due, whatever the forecast. */

@@ -9,7 +9,6 @@ public final class RequestGroup {
     final boolean latencyCritical;
 
     private int spareCount;
-    private int requestCount;
 
     public RequestGroup(Object flow, int spareCount) {
         this(flow, spareCount, false);
@@ -24,16 +23,6 @@ public final class RequestGroup {
     /** A request has ended without a chunk. */
     public void recordFailure() {
         spareCount--;
-    }
-
-    /** Returns the new request's index in this group. */
-    int addRequest() {
-        return requestCount++;
-    }
-
-    /** Whether the requests before {@code requestIndex} suffice. */
-    boolean isSpare(int requestIndex) {
-        return requestIndex >= requestCount - getSpareCount();
     }
 
     int getSpareCount() {

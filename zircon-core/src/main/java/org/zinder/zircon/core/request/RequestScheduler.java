@@ -40,7 +40,6 @@ public final class RequestScheduler {
     private final TunnelPool pool;
     private final Counters counters;
     private final HedgePolicy hedgePolicy;
-    private final NetworkLoadEstimator networkLoad;
     private final DownlinkEstimator downlink = new DownlinkEstimator();
     private final SlowTunnelDetector slowTunnelDetector = new SlowTunnelDetector();
     private final RequestQueue queue = new RequestQueue();
@@ -59,7 +58,6 @@ public final class RequestScheduler {
         this.pool = pool;
         this.counters = counters;
         this.hedgePolicy = new HedgePolicy(host.scheduler());
-        this.networkLoad = new NetworkLoadEstimator(host.scheduler(), counters);
         this.roundAlarm = new Alarm(host.scheduler(), this::runRound);
         pool.setChangeListener(this::runRoundSoon);
     }
@@ -101,8 +99,6 @@ public final class RequestScheduler {
     }
 
     private void runRoundSoon() {
-        // The renewal of tunnels calls this about once a minute, so the estimate needs no timer.
-        networkLoad.updateEstimate();
         if (!requests.isEmpty()) {
             roundAlarm.runWithin(0);
         }
@@ -154,7 +150,7 @@ public final class RequestScheduler {
                 .toList();
         Forecast forecast = new Forecast(tables.values(), downlink, nowNanos);
         TunnelSelector selector =
-                new TunnelSelector(usable, forecast, host.transport().getUplinkBytesPerSecond(), networkLoad.isBusy());
+                new TunnelSelector(usable, forecast, host.transport().getUplinkBytesPerSecond());
         HedgePolicy.Sender sender = (request, latestNanos) -> {
             TunnelSelector.Choice choice = selector.selectTunnel(request);
             if (choice == null || choice.finishAtNanos() > latestNanos) {

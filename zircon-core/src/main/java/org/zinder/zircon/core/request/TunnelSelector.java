@@ -25,8 +25,8 @@ final class TunnelSelector {
     /** A relay buffers this many chunks for one tunnel. */
     private static final int MAX_BULK_COUNT = 80;
 
-    /** A tunnel takes an optional fetch only with fewer open fetches than this. */
-    private static final int MAX_PROVEN_OPEN_COUNT = 12;
+    /** A tunnel takes the duplicate of a slow fetch only with fewer open fetches than this. */
+    private static final int MAX_HEDGE_TARGET_COUNT = 12;
 
     /** The chunks that are on their way to exits take the node's uplink at most this long, but two always may. */
     private static final long MAX_UPLOAD_NANOS = Duration.ofMillis(900).toNanos();
@@ -42,14 +42,12 @@ final class TunnelSelector {
     private final Forecast forecast;
     private final long uploadNanosPerChunk;
     private final long maxUploadCount;
-    private final boolean networkBusy;
 
     /** {@code readyAtNanos} is as in {@link Attempt}. */
     record Choice(RequestTable table, long readyAtNanos, long finishAtNanos) {}
 
     /** {@code tables} are those of the usable tunnels. */
-    TunnelSelector(List<RequestTable> tables, Forecast forecast, int uplinkBytesPerSecond, boolean networkBusy) {
-        this.networkBusy = networkBusy;
+    TunnelSelector(List<RequestTable> tables, Forecast forecast, int uplinkBytesPerSecond) {
         this.tables = tables;
         this.forecast = forecast;
         this.uploadNanosPerChunk = LatencyEstimator.getChunkNanos(uplinkBytesPerSecond);
@@ -73,9 +71,12 @@ final class TunnelSelector {
         long maxQueueDelayNanos = request.group.getSpareCount() > 0 && candidates.size() >= MIN_STRIPE_TUNNEL_COUNT
                 ? MAX_STRIPE_QUEUE_DELAY_NANOS
                 : MAX_QUEUE_DELAY_NANOS;
-        boolean optional = isOptional(request);
+        boolean optional = request.hasKind(RequestPlan.Kind.FETCH)
+                && !request.isUrgent()
+                && !request.group.latencyCritical
+                && request.openAttempts.stream().anyMatch(forecast::isLive);
         for (RequestTable table : candidates) {
-            if ((!optional || hasProvenCapacity(table))
+            if ((!optional || canTakeDuplicate(table))
                     && evaluateTunnel(table, request, maxQueueDelayNanos) instanceof Choice choice) {
                 long rank = getRankNanos(choice, request);
                 if (rank < bestRank) {
@@ -108,23 +109,11 @@ final class TunnelSelector {
                 : available;
     }
 
-    /**
-     * Whether {@code request} only makes up for slow tunnels: a duplicate, or parity in a busy network. There the advertised
-     * rates say little, so parity waits until the answers show which tunnels are fast.
-     */
-    private boolean isOptional(Request request) {
-        return request.hasKind(RequestPlan.Kind.FETCH)
-                && !request.isUrgent()
-                && !request.group.latencyCritical
-                && ((networkBusy && request.isSpare())
-                        || request.openAttempts.stream().anyMatch(forecast::isLive));
-    }
-
     /** Under overload all tunnels are slow. Only one that has delivered most of its share quickly is known to be faster. */
-    private boolean hasProvenCapacity(RequestTable table) {
+    private boolean canTakeDuplicate(RequestTable table) {
         SequencedCollection<Attempt> fetches = table.getFetches();
         return fetches.isEmpty()
-                || (fetches.size() < MAX_PROVEN_OPEN_COUNT
+                || (fetches.size() < MAX_HEDGE_TARGET_COUNT
                         && !table.estimator.isCongested(fetches.getFirst(), forecast.nowNanos));
     }
 

@@ -47,10 +47,6 @@ public final class Counters {
         add(event, 1);
     }
 
-    public long getCount(Event event) {
-        return counts[event.ordinal()];
-    }
-
     public void add(Event event, long amount) {
         counts[event.ordinal()] += amount;
     }

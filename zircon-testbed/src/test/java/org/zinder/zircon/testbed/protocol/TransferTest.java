@@ -38,22 +38,22 @@ class TransferTest {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 100)) {
             List<ChunkKey> keys =
                     Networks.saveChunks(network, network.getNodes().getFirst(), SimulatedFile.DOCUMENT_CHUNK_COUNT);
+            SimulatedNode reader = network.getNodes().getLast();
+            Set<ChunkKey> requestedKeys = new HashSet<>();
+            network.setObserver((sender, _, message) -> {
+                if (sender.equals(reader) && message instanceof Message.TunnelFrame frame) {
+                    requestedKeys.addAll(
+                            SimulatedChunk.listFetchedKeys(SimulatedCryptography.revealPlaintext(frame.sealed())));
+                }
+            });
+            List<Boolean> results = new ArrayList<>();
 
-            assertThat(recordFirstRequests(network, keys)).containsExactlyInAnyOrderElementsOf(keys);
-        }
-    }
+            openDownload(reader, SimulatedFile.createDocument(keys)).readAll(results::add);
 
-    @Test
-    void readerInABusyNetworkHoldsParityBack() {
-        try (SimulatedNetwork network = Networks.startNetwork(6, NetworkProfile.REFERENCE, 48)) {
-            List<ChunkKey> keys =
-                    Networks.saveChunks(network, network.getNodes().getFirst(), SimulatedFile.DOCUMENT_CHUNK_COUNT);
-            for (SimulatedNode reader : network.getNodes().subList(0, 40)) {
-                openDownload(reader, SimulatedFile.createDocument(keys)).readAll(_ -> {});
-                network.runFor(Duration.ofSeconds(1));
-            }
-
-            assertThat(recordFirstRequests(network, keys)).hasSizeBetween(DOCUMENT_BLOCK_COUNT, keys.size() - 10);
+            network.runFor(Duration.ofMillis(120));
+            assertThat(requestedKeys).containsExactlyInAnyOrderElementsOf(keys);
+            network.runUntil(() -> !results.isEmpty(), Networks.JOIN_TIMEOUT);
+            assertThat(results).containsExactly(true);
         }
     }
 
@@ -158,27 +158,6 @@ class TransferTest {
             assertThat(Networks.getStatus(publisher).counters().get("client_retries"))
                     .isLessThan(chunks.size() / 4);
         }
-    }
-
-    /** Has the last node read the document, and returns the keys that it requests before any chunk can arrive. */
-    private static Set<ChunkKey> recordFirstRequests(SimulatedNetwork network, List<ChunkKey> keys) {
-        SimulatedNode reader = network.getNodes().getLast();
-        Set<ChunkKey> requestedKeys = new HashSet<>();
-        network.setObserver((sender, _, message) -> {
-            if (sender.equals(reader)
-                    && message instanceof Message.TunnelFrame frame
-                    && reader.equals(SimulatedCryptography.revealReader(frame.sealed()))) {
-                requestedKeys.addAll(
-                        SimulatedChunk.listFetchedKeys(SimulatedCryptography.revealPlaintext(frame.sealed())));
-            }
-        });
-        List<Boolean> results = new ArrayList<>();
-        openDownload(reader, SimulatedFile.createDocument(keys)).readAll(results::add);
-        network.runFor(Duration.ofMillis(120));
-        network.setObserver(null);
-        network.runUntil(() -> !results.isEmpty(), Networks.JOIN_TIMEOUT);
-        assertThat(results).containsExactly(true);
-        return requestedKeys;
     }
 
     private static long countRetries(List<SimulatedNode> nodes) {
