@@ -42,7 +42,7 @@ In the runs at 4,000 nodes, a first denial also starts a second pair. I did not 
 
 The early pair is also a hedge, which is why the chunk's p99 falls. Its price is privacy: on `mixed`, most single chunks now show
 their key on three routes instead of one. `audit collusion` measures documents, whose requests have no deadline and are
-unchanged. Single chunks are those of the HTTP API's chunk endpoint and the hints of collections. Names already take three routes.
+unchanged. Single chunks are those of the HTTP API's chunk endpoint and the pages of collections. Names already take three routes.
 
 A fixed 1 s was wrong under overload. With 32 readers of one document on 48 `reference` nodes, half of the unrelated chunks
 started a pair, and the waste rose from 8 to 10%. A denial is small and does not queue, so fast paths have time for both phases
@@ -114,23 +114,25 @@ documents. Their fast tunnels went idle while slow ones held the parity.
 | 300 nodes at 1,600 fetches/s, 846 documents | p50 | p95 | p99 | Duplicates | Chunk p99 |
 |---|---|---|---|---|---|
 | Before | 2.91 | 4.68 | 6.14 | 7.4% | 1.02 |
-| With the changes above | 2.91 | 4.50 | 5.37 | 6.8% | 1.03 |
+| **With the changes above** | 2.91 | 4.50 | 5.37 | 6.8% | 1.03 |
 | And uplinks serve the longest queue first | 2.86 | 4.55 | 5.67 | 12% | 1.48 |
 | Or the oldest backlog first | 3.65 | 5.96 | 7.00 | 26% | 1.68 |
 | Or never four parity datagrams | 2.95 | 4.52 | 5.69 | 6.8% | 1.02 |
-| **Or parity waits for a tunnel that has proved fast** | 2.66 | 4.00 | 4.77 | 2.7% | 0.96 |
+| Or parity waits for a tunnel that has proved fast | 2.66 | 4.00 | 4.77 | 2.7% | 0.96 |
 | Or 80; 120 requests wait, not 40 | 2.72; 2.68 | 4.12; 3.96 | 5.10; 4.84 | 1.5%; 0.7% | 1.05; 0.92 |
 
 I expected the oldest backlog first to win, as it does for equal jobs at one server. Readers took the tunnels that waited for
 slow ones and repeated their requests.
 
 Holding parity back always costs 0.09 s at p50 and 0.12 s at p99 in a quiet network (250 nodes, 90 fetches/s), so a node must
-know the load before its first answer. It counts the fetches that its own store answers. Routed requests would also count the
-lookups after a crash. A node off the ring has no such signal and never holds parity back. A neighbor can switch the mode by
-sending fetches, but decoys follow the same rule.
+know the load before its first answer. In 61accaff it counted the fetches that its own store answers, and on 100 nodes at
+217 fetches/s p95 fell from 2.66 to 2.47 s. **I reverted it because it is a side channel.** Any member can switch a volunteer's mode
+by fetching chunks that it stores, and an exit sees the mode, so one node could confirm a suspected reader. I had considered only
+the guard. A limit for each sender does not help, since the fetches can come through tunnels. The gain needs a signal of load that
+is the same for all nodes, such as a flag in the bulletin.
 
-On 100 nodes at 217 fetches/s, p95 fell from 2.66 to 2.47 s. Duplicates whatever the downlink, duplicates into a ninth tunnel and
-twice the exit's backlog each moved it by at most 0.13 s at 300 fetches/s.
+On 100 nodes at 300 fetches/s, duplicates whatever the downlink, duplicates into a ninth tunnel and twice the exit's backlog each
+moved p95 by at most 0.13 s.
 
 **The remaining bottleneck is collisions at relays.** A document puts about 32 chunks, half a second of an uplink, on each of
 some 30 relays at once. On 100 nodes, two documents that overlap share a third of those. More tunnels would spread them
