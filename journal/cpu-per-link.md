@@ -41,4 +41,4 @@ processes of the first run had a profiler attached, and the second also has the 
 Both goals are missed. A quarter of the CPU under load is outside the event loop. The idle gain is mostly the testbed's own
 polling, now every 500 ms instead of 100: a `zircon node` in its second minute went only from 17 to 14-15 ms a second, half
 of it compilation. The event loop's idle cost is keepalives. An interval of 20 s would halve them, but a crashed neighbor
-would be noticed after 26 s instead of 16, so it stays.
+would be noticed after 26 s instead of 16, so it stays. [Keepalives](keepalives.md) has the later solution.

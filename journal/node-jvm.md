@@ -31,6 +31,42 @@ A `zircon node` that published and fetched 300 MB on loopback peaked at 215 MiB,
 at the median and 111 ms at most (load average up to 90). With a profiler attached it peaked at 246 MiB while publishing,
 and four concurrent downloads of the file added nothing. Growth over hours was not measured here.
 
+## C2 only for the hottest methods
+
+C2 took 3.6 of the 9 CPU-seconds of a node's first minute. A start repeats the compilations of the cache's training run, in
+which 16 nodes share one JVM: 736 methods in 35 s.
+
+Three `zircon node` processes for each variant joined 160 `reference` nodes, and later relayed documents for 110 s. The 32-core VM
+was saturated (load average 50 to 80), so that the 160 nodes fell behind, and the load's column is rough. The factors multiply the
+JVM's default Tier4 thresholds. The delay is `Tier2ProfileDelayFactor`, which keeps a trained method in C1's code without profiling.
+
+| Variant | CPU in the first minute, s | Of that C2 | CPU under the load, s | Event loop, us per wakeup |
+|---|---|---|---|---|
+| Training 1, node 3, delay 250 | 9.3, 9.0, 8.6 | 3.6 | 7.1, 6.7, 6.0 | 452-517 |
+| Both 20 | 7.4, 6.9, 6.6 | 1.6 | 5.2, 6.3, 5.5 | 523-547 |
+| **Both 20, delay 2,500** | 7.1, 6.5, 6.5 | 1.5 | 4.4, 5.0, 5.1 | 480-531 |
+| Both 200, delay 10,000 (rejected: a slower event loop) | 6.2, 6.0, 5.8 | 0.5 | 5.5, 4.9, 7.4 | 568-628 |
+
+These showed no gain in the first minute beyond their control's range, in two earlier runs of the same kind:
+
+- A factor of 20 or 200 in the training alone. The recorded counters probably pass the node's lower thresholds at once.
+- Less C1 inlining, C1 without branch and call profiles, and G1 without concurrent refinement.
+
+Netty on `Unsafe` gave 7.8 and 8.4 s against 8.8 and 9.4, too little for an API that is being removed. Without the replay of profiles
+the first minute cost 7.4 s, but the second 22 ms a second instead of 15. C1 alone has no cipher intrinsics.
+
+`bin/benchmark DIR join steady idle`, with `steady` cut to 50 s, compared afd06b04 with these options and [the new
+keepalives](keepalives.md), alternately on an idle 32-core VM:
+
+| 100 processes | Before | After |
+|---|---|---|
+| CPU per process until all are ready, s | 9.1, 8.9, 8.8 | 7.1, 7.3, 6.8 |
+| Cores at 217 fetches a second | 5.75, 5.68, 5.56 | 5.19, 4.93, 5.09 |
+| Idle CPU in the second minute, ms per second and process | 6.4, 11.3, 6.2 | 6.5, 8.0, 6.8 |
+| Document p50, s | 1.93, 1.78, 1.77 | 1.81, 1.78, 1.79 |
+
+A test process with several nodes keeps the earlier thresholds, since its nodes share the compilation.
+
 ## One cache for nodes and commands
 
 The cache is recorded on 16 real nodes behind a delay and losses, with `put`, `get` and `get --invite`. That adds 9 s to a
