@@ -45,8 +45,8 @@ final class DuplicateBudget {
             return false;
         }
         scheduler.schedule(LIVENESS_CHECK_DELAY, () -> {
-            // A larger debt would let one slow peer block the bypass of crashed ones for minutes.
-            if (!peerSilent.getAsBoolean() && tokens.getTokens() >= 0) {
+            // An unbounded debt would let one slow peer block the bypass of crashed ones for long.
+            if (!peerSilent.getAsBoolean() && tokens.getTokens() >= -LIVE_PEER_EXTRA_TOKENS) {
                 tokens.consume(LIVE_PEER_EXTRA_TOKENS);
             }
         });
