@@ -141,6 +141,21 @@ The chosen model, on the later build, predicts at peak: cold chunk 590 / 867 ms,
 fault's minute: cold chunk 683 / 2,375 ms, document 1,637 / 6,664 ms, 99.99% within 5 s, 56% CPU. The real run had by then
 started its peak load, but not its faults, and I had seen none of its figures.
 
+### The prediction for the second run
+
+This is committed before the machines of that run start. The model of a shared core is unchanged. The build has the new
+keepalives and the exits' congestion estimate, but predates the last changes to the path cache and to that estimate.
+
+    cluster="--nodes 40000 --nodes-per-core 22 --extra-round-trip 4.7 --mix bench --churn permanent --warm-up 2m --seed 1"
+    bin/zircon simulate fifth-at-once $cluster --duration 4m
+    bin/zircon simulate flash-crowd $cluster --duration 2m
+
+| Phase | Chunk p50 | Chunk p99 | Document p50 | Document p99 | CPU |
+|---|---|---|---|---|---|
+| Peak | 569 ms | 822 ms | | 1,612 ms | 22% |
+| Crowd, its worse minute | | 840 ms | | 1,890 ms | 46% |
+| The minute after a fifth crashes | 658 ms | 2,124 ms | 1,584 ms | 5,308 ms | 44% |
+
 ## The trace check
 
 1. **Attribute a request to the event that caused it.** 90 of 43,745 fetches could not be followed, because a retry
