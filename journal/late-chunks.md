@@ -137,3 +137,22 @@ moved p95 by at most 0.13 s.
 **The remaining bottleneck is collisions at relays.** A document puts about 32 chunks, half a second of an uplink, on each of
 some 30 relays at once. On 100 nodes, two documents that overlap share a third of those. More tunnels would spread them
 ([2.85 instead of 3.23 s with 12](transfer-engine.md#a-network-of-100-nodes)) and shorter ones would need fewer uplinks, and both cost privacy.
+
+## All changes together
+
+Unpatched code, one run each. The later build also has other changes to routing and keepalives. Unless noted, runs are
+`simulate steady --nodes 1000 --warm-up 2m --seed 2`.
+
+| Arguments | Measure | afd06b04 | 17172a7b with the revert 2591b780 |
+|---|---|---|---|
+| `--profile mixed --load 200 --duration 12m` | Absent keys denied | 87.4% | 98.6% |
+| | Chunk p99 | 2.63 | 2.14 |
+| | Document p50; p99 | 3.06; 8.08 | 3.09; 7.68 |
+| `--load 300 --duration 17m` | Document p99 | 1.64 | 1.62 |
+| `fifth-at-once --nodes 1500 --load 900 --duration 4m` | The same in the crash minute, about 190 documents | 2.57 | 2.55 |
+| `--load 2500 --duration 3m` | Document p50; p99 | 1.69; 2.53 | 1.72; 2.60 |
+| `--load 5000 --duration 2m` | The same | 2.80; 4.92 | 2.85; 5.15 |
+| [100 nodes at 217 fetches/s](../docs/performance.md#real-processes), seeds 1 to 3 | Document p99 | 3.03, 3.19, 3.21 | 3.19, 3.36, 3.07 |
+
+Under load nothing was gained, and the median is 2% longer. I did not find the cause. The smaller parity budget refills sooner,
+so more chunks get four parity datagrams.
