@@ -48,6 +48,10 @@ A fixed 1 s was wrong under overload. With 32 readers of one document on 48 `ref
 started a pair, and the waste rose from 8 to 10%. A denial is small and does not queue, so fast paths have time for both phases
 even then. The pair now starts when five tunnel round trips remain (98.9% at 600 nodes; four gave 98.1%), and a budget bounds the rest.
 
+**The early pair was removed again**; commit 4684d877 has it. It also takes a single chunk through up to three guards instead of
+one, so a colluding guard and key node would link several times as many of those fetches. That the audit does not measure them is no
+reason to pay for speed with privacy. Absent keys and chunks on `mixed` therefore miss their goals.
+
 | Rejected on paper | Reason |
 |---|---|
 | Any two of three single-color denials | It would stop waiting for the third color, which may hold the only copy. |
@@ -156,3 +160,23 @@ Unpatched code, one run each. The later build also has other changes to routing 
 
 Under load nothing was gained, and the median is 2% longer. I did not find the cause. The smaller parity budget refills sooner,
 so more chunks get four parity datagrams.
+
+## All changes together, on 1,000 nodes
+
+These runs are of 17172a7b with the revert 2591b780, and include the early pair.
+
+    bin/zircon simulate steady --nodes 1000 --warm-up 2m --seed 2 --profile mixed --load 200 --duration 12m
+
+| `mixed` | Samples | p50 | p95 | p99 | Goal |
+|---|---|---|---|---|---|
+| Document | 474 | 3.09 s | 7.42 s | 7.68 s | p50 3.6 s, p99 8.5 s |
+| The same, downlink of 10 Mbit/s | 91 | 7.30 s | 7.68 s | | |
+| 40 Mbit/s | 182 | 3.06 s | 3.96 s | | |
+| 100 Mbit/s | 155 | 2.84 s | 4.11 s | | |
+| 300 Mbit/s | 46 | 2.95 s | 3.84 s | | |
+| Chunk | 14,533 | 1.01 s | 1.75 s | 2.14 s | p99 2.5 s |
+| Seek | 40 | 2.45 s | 3.37 s | | p95 3.5 s |
+| Absent key: 98.6% got not-found | 347 | 2.76 s | 3.87 s | | 95% |
+
+Experiments with 180 to 280 seeks gave a p95 of 3.6 to 3.9 s. On `reference`, a document's p99 is 2.60 s with
+`--load 2500 --duration 3m`, and 5.15 s with `--load 5000 --duration 2m`. Per node, those loads equal 100,000 and 200,000 fetches/s.

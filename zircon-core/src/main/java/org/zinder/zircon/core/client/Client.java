@@ -14,7 +14,6 @@ public final class Client {
     final int replicaCount;
     final TunnelPool pool;
     final RequestScheduler scheduler;
-    final ConfirmationBudget confirmationBudget;
 
     private final Tunnels tunnels;
     private final Session sharedSession;
@@ -25,7 +24,6 @@ public final class Client {
         this.replicaCount = replicaCount;
         this.pool = new TunnelPool(host, self.role(), tunnels, counters);
         this.scheduler = new RequestScheduler(host, pool, counters);
-        this.confirmationBudget = new ConfirmationBudget(host);
         this.sharedSession = new Session(this, true);
     }
 

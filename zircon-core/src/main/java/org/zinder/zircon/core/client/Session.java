@@ -34,8 +34,6 @@ final class Session implements ChunkSession {
     /** Each kind waits for another limit, and so has its own flow. */
     private final Map<RequestPlan.Kind, RequestGroup> defaultGroups = new EnumMap<>(RequestPlan.Kind.class);
 
-    private boolean closed;
-
     /** A {@code shared} session serves unrelated chunks and claims no tunnel. */
     Session(Client client, boolean shared) {
         this.client = client;
@@ -45,7 +43,7 @@ final class Session implements ChunkSession {
 
     @Override
     public Cancellable fetch(ChunkKey key, Urgency urgency, Consumer<FetchResult> callback) {
-        Scheduler scheduler = getScheduler();
+        Scheduler scheduler = client.host.scheduler();
         if (shared && !client.pool.hasEverBuiltTunnel()) {
             // A process that is still starting is too slow to keep a deadline, so it does not wait for one.
             return scheduler.schedule(0, () -> callback.accept(FetchResult.RETRY_LATER));
@@ -81,34 +79,13 @@ final class Session implements ChunkSession {
     @Override
     public void close() {
         if (!shared) {
-            closed = true;
             client.scheduler.closeOwner(owner);
         }
-    }
-
-    boolean isClosed() {
-        return closed;
-    }
-
-    ConfirmationBudget getConfirmationBudget() {
-        return client.confirmationBudget;
-    }
-
-    Scheduler getScheduler() {
-        return client.host.scheduler();
     }
 
     /** The colors that may see this node's keys. */
     ColorSet getRoutableColors() {
         return client.getRoutableColors();
-    }
-
-    /** The mean round trip of the tunnels, or 0 without any. */
-    long getMeanRoundTripNanos() {
-        return (long) client.pool.getTunnels().stream()
-                .mapToLong(Tunnel::getRoundTripNanos)
-                .average()
-                .orElse(0);
     }
 
     /** The exit color of a random usable tunnel. */
