@@ -25,6 +25,9 @@ final class ReaderExperiment {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+    /** A stopped reader's duplicate requests are still routed, and must count for her own group. */
+    private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
+
     private final AuditNetwork network;
     private final List<SimulatedNode> seeds;
     private final int nodeCount;
@@ -125,6 +128,7 @@ final class ReaderExperiment {
         }
         var _ = network.simulator.runUntil(() -> pendingCount.get() == 0, TIMEOUT);
         readers.forEach(SimulatedNode::stop);
+        network.simulator.runFor(DRAIN_TIME);
         TrafficStatistics statistics = network.simulator.drainStatistics();
         return Share.of(
                 statistics.getLinkedFetchCount() + statistics.getUntracedRequestCount() + pendingCount.get(),
