@@ -126,3 +126,40 @@ in `RequestQueue` until the node's next request, and kept its file's link, keys 
 
 - Recovery of a lost chunk gives retry-later once transfers hold 1.5 times the memory budget.
 - Requests of the shared session have one progress timeout, so other traffic extends the deadline of a stalled insert.
+
+## The changes between afd06b04 and 4684d877
+
+A model that wrote none of the changes read their product code against the invariants. It reproduced no finding and planted no defect.
+
+| Finding | Result |
+|---|---|
+| `CongestionEstimator` had no limit per peer. A volunteer can have its own lookups forwarded back to it. Seven late acknowledgements in 0.3 s then limited that exit to one bulk fetch in 4 s. | Fixed in 9c786296. With one delayed sample per half-life, one member reaches a share of at most 1/6, and 0.18 is tolerated. It can still use up most of the margin for random loss. |
+| Twelve late acknowledgements of one peer left `DuplicateBudget` at -36, which takes 93 timely ones or 12 minutes to repay. | The debt is at most 6 since 4684d877. One peer can still keep the budget empty. That delays the bypass of a crashed peer, and causes no wrong answer. |
+| An added seed of another color that completed a handshake, but proved no address, was not recorded. The reader could later read through its color (`unlinkable`). | Fixed in 17172a7b. An unlisted member that answers at a listed seed's address without a proof still counts as silent. |
+| 61accaff held parity back while a node's store was busy. Any volunteer could set that state at 33 kB/s, and observe it as an exit that knows the link. | Reverted in 2591b780. |
+
+| Change | Why it breaks no invariant |
+|---|---|
+| Early confirmations | Not-found still needs the first denial and both answers of one pair with disjoint colors. Answers of two pairs are not combined. Each pair starts after its fetch, and uses routable colors only. The review missed that they raise the exposure to colluding nodes, for which eb7b34eb [removed them](late-chunks.md). |
+| Keepalives every 60 s | Ring links keep 10 s, so the local size test is as early as before. Two overdue links cause probes on all others, so the combined estimate follows about 1.5 s later. A link keeps 10 s unless both ends are directly reachable. |
+| A reader's committed color | It is durable before the first dial to a seed of known color, and a failed write prevents that dial. |
+| The path cache | It still keeps found chunks only, and shares no not-found answer. A sender's burst affects only its own loads. |
+| "The network is full" | It changes only which refusal is sent. The acknowledgement has the same condition. |
+| A listing as a claim of possession | Signers and listers are counted as distinct members, so one member counts once. |
+| Directory syncing | Every file and directory is still synced, and a failure still reaches the caller. |
+| The remembered collection root | It is verified, immutable and in memory only. `check` does not rely on it. |
+
+| Changed test | Verdict |
+|---|---|
+| `BulletinTest`: a reader's old seeds have the new seed's color | Weakened by [design](reader-confinement.md#committing-the-color). The old workload required a change of color, which breaks `unlinkable`. `ConfinementTest` covers the other colors. |
+| `PathCacheTest`: other network sizes, and a sender for each key | As strict. It follows the new cached share. |
+| `AuditTest` | Stricter. The seed and limits are the same, and it now requires cache hits. |
+| `BenchReportTest` | The benchmark now accepts a not-found whose fetch began before the acknowledgement, which is the invariant's own condition. It relies on the hosts' clocks. An unmatched not-found or a missing history fails. |
+| `FullScaleScriptTest` | It follows the new schedule. The partition and the crash last as long as before. |
+| `LivenessTest`, `FuzzingPeerTest`, `LyingNeighborTest`, `RetiredStampTest`, `CollectionTest` and the others | Only names, signatures or added cases. No limit, timing, workload or seed changed. |
+
+### The drain between the reader audit's groups
+
+Accepted. `audit readers --nodes 200 --profile mixed` once reported 2 linked fetches for new readers. I repeated that run with the author's
+tracing patch. Both belonged to the last control reader, who dials every seed, and were routed after she had stopped. The audit now waits
+10 s before it counts a group. The limit of 0 and the seed are the same, and no count is discarded. The last group's late requests now count too.
