@@ -59,6 +59,17 @@ Two traps:
   memory, and lazy repair leaves many of them in replica sets. Otherwise the copy waits for a second holder to return, or for a new
   `put`. The sudden loss of a fifth leaves 2 in 10 million chunks with one copy (computed), and the file's parity covers them.
 
+The limit is inherent in the stored data. A chunk and its stamp are all that the last holder has, and a member with the leaked key
+can produce both, so any rule that admits the one admits the other. Only evidence from before the retirement separates them, such as
+a second member's signature stored with each copy. That needs a new slot format and a signature for every copy made, and would
+not cover the chunks that are stored already. We did not build it.
+
+A handoff had two gaps at a neighborhood with one copy. A distant holder asked only its own neighbors for the second proof, so it
+sent nothing although two copies were online. A recipient now counts a neighbor that listed the key as a holder, which is the evidence
+that a pull uses. And the holder stopped once each path counted one copy, of which one could be a liar's. It now needs two on each.
+That rule alone would repeat the insert indefinitely where a color keeps one copy, as with k = 4 or a full color, so k copies in all
+also end it. Two distant holders that are not linked to each other still cannot combine their proofs.
+
 ## Seeds
 
 A reader may dial only her own color, and an address on the command line has none. `--seed` therefore serves only a reader who has

@@ -498,7 +498,7 @@ but cost less than before: 6 to 8 CPU-seconds each until 16 are ready, against 1
 **Run 16 failed `usable-space`**, with 9 requests. From 52 to 78 s after the loss of a fifth, while repair ran, 15 of 17 writes got 507, "the
 network is full". The copies took 64% of the capacity at the first, and 72% at the last. Counting 12 copies of every chunk, lost ones too,
 gives an estimated 70% at the first. Inserts then succeeded again until 79%, without new space. So a transient state is reported as full,
-where retry-later would be right. The cause was not isolated, and it is not fixed. The other 13 checks held: all 707 chunks were back at 12
+where retry-later would be right. It was [fixed later](unequal-quotas.md#when-the-network-is-full). The other 13 checks held: all 707 chunks were back at 12
 copies after 91 s, and all 827 had 12 at the end, at 88%.
 
 The six default scenarios also kept all 14 promises on 40 processes of 42060dc, on a shared machine, with `--step 40s --partition 5m` and seed

@@ -230,6 +230,21 @@ keys.
 At 6 to 13 passes an hour that is 3 to 7 kB/s per node on top of the figures above. Listing 8-byte prefixes would cut it
 fourfold, but a publisher could then craft a key that shadows another, for about 2^35 hashes.
 
+## Reconciling after an arrival
+
+An arrival can displace a holder from a key's neighborhood, and the node that must then pull may have another color. Only arrivals
+of a node's own color made it reconcile, so such a key could stay short until the maintenance pass, up to 20 min later.
+`RetiredStampTest` found keys with too few copies in their neighborhood 10 min after 16 nodes grew to 160. Now any arrival
+schedules a pass within about 90 s, as any departure does.
+
+`zircon simulate steady --nodes 500 --duration 4h --load 1 --seed 1` at 6199875, one run each, with the counters of the nodes that
+run at the end. The lists are of sampled keys, so only their ratio applies to real stores.
+
+| Arrivals that count | Reconciliations | Key lists | Repair per node |
+|---|---|---|---|
+| Of the node's color | 20,223 | 1.54 GB | 34.2 kB/s |
+| **All** | 22,327 | 1.71 GB | 34.4 kB/s |
+
 ## Evidence
 
 - Listed keys are in memory only, at most 131,072 of them. A table on disk would persist a liar's inventions, and a node

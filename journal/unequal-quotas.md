@@ -69,6 +69,36 @@ After the loss of a fifth of 4,000 nodes it was no better either. The guess was 
 short keys, so most only take over copies that a full node still has. In a run with 400 nodes, the keys that stayed short the
 longest all had 12 to 14 copies, some just outside the neighborhood, and had the lowest priority for that reason.
 
+## When the network is full
+
+The history checker got `NetworkFull` for 26 s during repair at about 70%. We reproduced that in 1 of 20 simulated networks of 40
+nodes with space for 70 to 740 chunks. One color had 14% of the space, and all its nodes were full. They had narrowed their radii,
+but could not evict until the other colors had pulled, and inserts had used up the last 2%.
+
+| Option | Assessment |
+|---|---|
+| Retry-later for a fixed time after a departure or a narrowing | Repair takes a minute in a test and hours in production, and under churn the time would never end. Not built. |
+| A larger reserve for inserts | It costs that space everywhere, and only delays the answer. Not built. |
+| **Retry-later while an eviction is expected** | Chosen. The evictor already polls the holders, and placement tells it whether the due pulls will make its copy redundant. It needs no message and no timer. |
+
+The same runs showed the opposite fault. A coordinator counted every fallback node as space, although an insert uses at most two
+in a color. It then neither saved the chunk nor said that the network was full, so clients retried until their deadline.
+
+With both fixes, which we did not measure apart, the first `NetworkFull` came at 86-92% of the space instead of 68-86% (9 seeds).
+The used share at which most inserts failed rose by 0-7 points, since clients now wait for the evictions. On 40 real nodes, one
+repetition of the checker's run got no refusal during the repair, and the first at 97%. Its quotas were drawn anew.
+
+## Why uniform quotas repair slowest
+
+At 50% a `uniform` node holds 14 GB, against 7 GB for `bimodal`, and its repair upload is limited to 475 kB/s. Where half of
+the nodes crash, each survivor has to upload about its whole store, which takes 8 hours. Of 4,000 nodes, the last key was back at 12
+copies after 458 min, so an earlier run of 230 min was merely too short.
+
+To exclude a stalled repair, we logged the upload of the holders of the keys that had been short since the crash (500 nodes, seed
+1). In every interval of 20 min the median key's holders averaged 464 to 474 kB/s, while the mean of all nodes fell from 390 to 269. So the
+limit is the upload share, and we left it, since it protects fetches. Among 4,000 nodes the last two keys were inserted chunks, not
+samples. The simulator probably delays those: a pull of 32 kB waits only 2 s, behind samples that take four minutes each.
+
 ## Open
 
 - A full network has no space for the surplus copies that make `returning` churn cheap: see the
