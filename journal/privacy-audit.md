@@ -55,6 +55,37 @@ A 7 MB file has about 2,700 copies of chunks, so a small network spreads a crowd
   exact replay more often after an earlier fetch. The second also raises the holders' load at 40,000 nodes.
 - **Removing the bypass, or adding noise to it.** The audit would pass, but another color set gives the same baseline.
 
+## Chunks that were loaded in a burst
+
+With the new transfer engine the guard scored 56.1% at 200 nodes. Turning caches off up to 1,000 nodes made that test check
+nothing, and left 54% to 55% at 4,000 and 8,000 nodes. I printed each probe's latencies with all keys cached. At 3,000 nodes the 97th
+percentile of a first answer's excess over a bypassing one was 16 ms for fetched keys and 1 ms for others. Overlapping requests of one exit
+queue behind each other, and each open request makes a hop prefer another next hop.
+
+| Guard's accuracy | 200 nodes | 300 | 1,000 | 3,000 | 8,000 |
+|---|---|---|---|---|---|
+| All keys cached | | 92% | | 63% (± 1.6) | 54.9% (± 1.6) |
+| All keys, but no load that overlapped with another | | 72% (± 4) | | 48% (± 2.9) | |
+| All keys, but no load that started during another | | | | 50% (± 2.9) | |
+| Chosen: a share of size / 8,000, and no load that overlapped with another key of the same sender | 51.3% | | 51.9% | | 51.2% |
+
+The rule lowers that percentile to 6 ms, so a signal remains, probably from queues at the holders. That is why the share stays. Counting
+overlaps per sender lets a busy hop still fill its cache. In `simulate flash-crowd --nodes 8000 --duration 3m --warm-up 30s --seed 7`,
+one run each, the holders' share rose from 31.0% to 37.5%, and the hot document's p99 from 1.75 to 1.76 s.
+
+Rejected by reasoning:
+
+- **Holders mark popular chunks, and only those are cached.** The audit would score 50%, but the mark is a counter that anyone
+  can read. A guard could bring it to one below the threshold and see her request cross it.
+- **Holders mark answers that were queued, and those are not cached.** An overloaded holder would never be relieved.
+- **A fixed latency for hits.** A slow first answer followed by a fast one would prove a miss.
+
+## Two linked fetches that belonged to the control
+
+At ce3c9969, `audit readers --profile mixed` reported 2 linked fetches of 11,164 for new readers at 200 nodes. Printing the reader showed
+that both came from the last reader of the control, who dials all seeds on purpose. They reached their exit after she had stopped and the
+next group's count had begun. The experiment now runs for 10 s between groups, and that commit and seed give 0.
+
 ## The owner guessed from the status on `mixed`
 
 The figure was 58.1% at 1,000 nodes. The first guess was that nodes which cannot be hole-punched fail to reach guards behind
@@ -120,3 +151,29 @@ The crowd's document takes 2,180-2,242 ms at p50 with the cache's masking, and 2
 The patches: a stem that never continues past the guard; a last stem node that extends straight to the exit; an exit
 that allows all colors; a client that accepts the first not-found and the first count of k; a cache without delay. A run
 has about 4,800 chunks, 165 documents, 120 absent keys and 22 inserts, so the documents' p99 is noise.
+
+## Earlier figures
+
+Seed 1 at 30ae880, and at a8a702d for a tunnel's owner up to 1,000 nodes and for `real-linking` on `mixed`. Pairs are `reference` / `mixed`.
+At c0ad687 two single runs guessed a document's reader with 70.4% and 67.2% precision at 10% recall.
+
+| Experiment | Figure | Nodes | Measured | Control |
+|---|---|---|---|---|
+| `linking` | Fetches with one node at both ends, under churn, crashes and partitions, on `reference` and `mixed` | 16 to 200 | 0 of 1,507,536 | 5% to 37% |
+| | The same over QUIC on both profiles, with the nodes in one process (`real-linking`) | 24 | 0 of 2,000 | 29% to 30% |
+| `readers` | The same for new and returning readers and unreachable volunteers, also with seeds that forge contacts, on both profiles | 16, 200 | 0 of 201,771 | 2% to 86% |
+| | The same, at 6625d8f | 40,000 | 0 of 126,600 | 0.15% to 0.47% |
+| | The same on `reference`, at 42060dc | 40,000 | 0 of 71,760 | 0.05% to 0.36% |
+| `counting` | Requests with a key that a node got from the reader, on both profiles | 200, 1,000 | 0 of 308,165 | 41% to 70% |
+| | The same on `reference` | 40,000 | 0 of 145,154 | 30% |
+| `seizure` | Logs at trace level, metrics, data and temporary files with plaintext, a name, a link or a requested key | 16 | 0 of 208 | found |
+| | Heaps of possible guards with a requested key, garbage included | 16 | 0 of 3 | 92% |
+| | Other nodes' live heaps with a requested absent key, 10 s later | 16 | 0 of 15 | 92% |
+
+| Experiment | Guess | 200 nodes | 1,000 | 40,000 | Limit | Control |
+|---|---|---|---|---|---|---|
+| `origin` | A guard's, that its neighbor owns a tunnel (precision): from message fields | 51.5 / 47.2 | 50.7 / 49.0 | 50.1 | 55 | 77 to 90 |
+| | from the timing of the handshake | 54.3 / 59.5 | 56.1 / 59.2 | 59.0 | 60 | 100 |
+| | from the number of tunnels, which request ids also show | 92 / 80 | 74 / 76 | 75 | | |
+| | by closing a tunnel and timing the next | 100 / 100 | 100 / 98 | | | |
+| `exit` | The exit's, of the reader | 2.1 / 3.1 | 0.44 / 0.64 | 0.015 | 0.1 | 100 |

@@ -105,7 +105,7 @@ Of the browser tests it compared only the names. It found no seed or timeout tha
 | Codec tests accept appended bytes | Weakened by design, for later wire versions. Truncation is still rejected. |
 | `PacketModelTest`, `SimulatedLinkTest`, `ParityPolicyTest` | They follow the new link parity. |
 | Simulated nodes start with saved guards | An easier start. `TunnelTest` covers the drawing of guards in a growing network. |
-| The cache audit at 200 nodes | Unchanged, but it tests no cache now: it failed at 56.1%, and caching was then turned off up to 1,000 nodes. Not restored, because a large enough network takes minutes. |
+| The cache audit at 200 nodes | Unchanged, but it tests no cache now: it failed at 56.1%, and caching was then turned off up to 1,000 nodes. [Restored since](privacy-audit.md#chunks-that-were-loaded-in-a-burst). |
 
 One run of `Experiment.CACHE` each, with 2,000 trials on `reference`, gave these accuracies for the guard's probe. The
 limit is 55%, and the standard error of a run 1.6 points. The two other probes stayed between 48.5% and 50.8%.
