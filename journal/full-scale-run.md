@@ -249,7 +249,8 @@ core each. The machines that lose power do not bring their nodes back, so this r
 
 ## 40,000 nodes on 200 machines
 
-[The results](../docs/full-scale.md) are good at peak load, and a collapse in the crowd and after the loss of a fifth. The 58% of
+On a build near 961b0fc, a cold document took 1.56 s at the median and 1.80 s at p99 at peak load (1,092 samples), and a cold
+chunk 0.81 s at p99. But only 14% of the fetches took under 5 s in the crowd, 51% in the partition and 18% after the loss. The 58% of
 CPU that we had extrapolated for the crowd became 98% within 20 s. These are the counters of host 0, for its 200 nodes and 10 s:
 
 | Second | Attempts of its clients | Routed fetches | Rerouted requests | Links | Tunnels |
@@ -266,8 +267,7 @@ peer acknowledges late sends the fetch to another, and each copy does the same a
 close, and rebuilding them prolongs the overload. The rehearsals have about one greedy hop less, which is probably why they
 passed. The simulator's shared cores did not reproduce it either.
 
-Nothing has been tried yet. The candidates are a budget that limits a hop's reroutes to a share of its forwarded requests, and
-dropping a request that has waited longer than its sender does. A smaller network at a higher density should reproduce it first.
+That diagnosis was only half right: see [the reproduction and the fix](overload.md#a-crowd-beyond-the-hosts-capacity).
 
 The run's tools failed in three ways:
 
@@ -277,3 +277,40 @@ The run's tools failed in three ways:
   skip chunks whose insert has not been acknowledged.
 - The read-back asks for over three times the peak load, and began in the overload. No host had finished after 95 s.
 - The machines' budget ended before its results were copied. A history should record read-backs as they succeed.
+
+## 40,040 nodes on 220 machines
+
+The rehearsal had 2,000 nodes on 10 machines and three times the goal's crowd. Every phase kept 99.88%, the crowd at 90% CPU, and
+all 3,747 items were read back. An idle machine was 13% busy, against about a third before the longer keepalive interval.
+
+[The full run](../docs/full-scale.md) passed the crowd, the merge and the read-back, and never stayed collapsed. It failed the
+first 20 s after each fault. These are the counters of one host, for its 180 nodes and 10 s:
+
+| Seconds after the partition began | -5 | 5 | 15 | 25 | 35 | 45 |
+|---|---|---|---|---|---|---|
+| CPU | 28% | 39% | 88% | 89% | 76% | 65% |
+| Sent MiB | 72 | 92 | 197 | 354 | 264 | 170 |
+| Mean lag of the event loops, ms | 0 | 0 | 17 | 10 | 2 | 1 |
+| Dials | 125 | 427 | 2,314 | 1,812 | 2,304 | 1,471 |
+| Tunnels broken | 10 | 1 | 1,039 | 222 | 4 | 2 |
+| Routed fetches | 536 | 672 | 2,599 | 3,870 | 2,166 | 1,138 |
+| Other routed requests, mostly lookups | 365 | 1,306 | 6,720 | 5,417 | 3,668 | 1,643 |
+| Reroutes | 3 | 370 | 3,479 | 709 | 31 | 10 |
+
+**Rebuilding saturates the machines, and its throttles do not notice.** They react to a lag of the event loop above 20 to 50 ms,
+and the mean lag stayed under that. The queue was probably in the machine's network tunnel again, which is one thread; this run did
+not record its drops. These machines reached 90% CPU at 30 to 35 MB/s, where the 10 of the rehearsal needed 100 MB/s of chunks.
+So a rehearsal on few machines overstates the capacity, and I had only raised its crowd, not the cost of its faults.
+
+A second suspect is new in this build. Routing links are now probed once a minute, and all of them when two are overdue, which
+concentrates 200 probes a node in the first seconds. And `DuplicateBudget` stops bypassing crashed peers once congestion has drained it.
+The run cannot separate the three.
+
+None of these has been tried:
+
+- Let `CongestionEstimator` drive `OverloadThrottle` and the inbound handshakes, beside the lag. The lookups give it samples.
+- Spread the probes after an outage over a longer time.
+- Reproduce it on 2,000 nodes first, by capping each machine's packet rate.
+
+The preload came close to a collapse too. Its first 50 s of single chunks took over 90% CPU on most hosts, with as many repeated
+inserts as first ones, since exits slow only fetches. It ended 20 s late, which left 984 cold documents at peak and not 1,000.

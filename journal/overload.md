@@ -180,7 +180,8 @@ was then compiled, so a part of their gain is not the parameters'. Their median 
 - I chose 120 ms over 90, because a full uplink or downlink adds up to 100 ms by itself.
 - One pause of an exit would delay 30 acknowledgements at once, so the estimate now takes at most one sample in 40 ms.
 - A review found that one member could stall every exit that it links to, by acknowledging 7 reflected lookups late. A member is
-  now ignored for 20 s after a delayed sample. The table predates both rules.
+  now ignored for 20 s after a delayed sample. The table predates both rules. With them, and on new processes, the ten hosts
+  answered 97.8 to 100% of the single chunks in time, 99.3% in all. No document failed, and the median one took 16 to 21 s.
 
 Below the capacity it costs nothing that I could measure. With 1,000 simulated nodes and seed 3, before and after: document p99
 2.55 and 2.53 s in the minute after a crash, 8.19 and 8.11 s on `mixed`, and identical results at 25 times the peak load. Four downloads of
