@@ -9,4 +9,15 @@ public record Host(
         Transport transport,
         Cryptography cryptography,
         ChunkStore chunkStore,
-        StateStore stateStore) {}
+        StateStore stateStore,
+        CongestionEstimator congestion) {
+    public Host(
+            Scheduler scheduler,
+            RandomGenerator random,
+            Transport transport,
+            Cryptography cryptography,
+            ChunkStore chunkStore,
+            StateStore stateStore) {
+        this(scheduler, random, transport, cryptography, chunkStore, stateStore, new CongestionEstimator(scheduler));
+    }
+}

@@ -1,4 +1,4 @@
-package org.zinder.zircon.core.routing;
+package org.zinder.zircon.core.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
