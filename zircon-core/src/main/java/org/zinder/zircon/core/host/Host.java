@@ -9,15 +9,4 @@ public record Host(
         Transport transport,
         Cryptography cryptography,
         ChunkStore chunkStore,
-        StateStore stateStore,
-        CongestionEstimator congestion) {
-    public Host(
-            Scheduler scheduler,
-            RandomGenerator random,
-            Transport transport,
-            Cryptography cryptography,
-            ChunkStore chunkStore,
-            StateStore stateStore) {
-        this(scheduler, random, transport, cryptography, chunkStore, stateStore, new CongestionEstimator(scheduler));
-    }
-}
+        StateStore stateStore) {}

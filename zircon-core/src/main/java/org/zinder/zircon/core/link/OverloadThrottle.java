@@ -6,7 +6,7 @@ import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
- * Delays each step of one kind of maintenance in proportion to the host's lag or congestion, so that the work takes the idle
+ * Delays each step of one kind of maintenance in proportion to the host's lag, so that the work takes the idle
  * processor time and leaves the rest to fetches. It never stops the work, so a host that is always overloaded still
  * completes its links.
  */
@@ -71,9 +71,7 @@ public final class OverloadThrottle {
     }
 
     private void updateDelayFactor(long nowNanos) {
-        long lagNanos =
-                Math.max(host.transport().getLagNanos(), host.congestion().getEquivalentLagNanos());
-        double excessLagNanos = lagWeight * lagNanos - Transport.OVERLOAD_LAG.toNanos();
+        double excessLagNanos = lagWeight * host.transport().getLagNanos() - Transport.OVERLOAD_LAG.toNanos();
         double halfLifeCount = (double) (nowNanos - updatedAtNanos) / RECOVERY_HALF_LIFE.toNanos();
         delayFactor = Math.max(
                 excessLagNanos / NOMINAL_LAG.minus(Transport.OVERLOAD_LAG).toNanos(),

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Cancellable;
-import org.zinder.zircon.core.host.CongestionEstimator;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.host.Transport;
@@ -47,10 +46,10 @@ final class Forwarder {
 
     private int openInsertCount;
 
-    Forwarder(Host host, NextHopSelector selector, Counters counters) {
+    Forwarder(Host host, NextHopSelector selector, CongestionEstimator congestion, Counters counters) {
         this.transport = host.transport();
         this.selector = selector;
-        this.congestion = host.congestion();
+        this.congestion = congestion;
         this.counters = counters;
         this.rerouteBudget = new TokenBucket(host.scheduler(), REROUTE_BURST, REROUTES_PER_SECOND);
         this.duplicateBudget = new DuplicateBudget(host.scheduler());

@@ -7,11 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.zinder.zircon.core.host.CongestionEstimator;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.routing.CongestionEstimator;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
@@ -37,10 +37,10 @@ final class ExitPacer {
     private int openCount;
     private long nextStartNanos = Long.MIN_VALUE;
 
-    ExitPacer(Host host) {
+    ExitPacer(Host host, CongestionEstimator congestion) {
         this.scheduler = host.scheduler();
         this.transport = host.transport();
-        this.congestion = host.congestion();
+        this.congestion = congestion;
         this.alarm = new Alarm(host.scheduler(), this::startFetches);
     }
 

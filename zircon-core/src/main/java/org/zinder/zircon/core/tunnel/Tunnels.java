@@ -87,7 +87,7 @@ public final class Tunnels {
                 host.scheduler(),
                 segmentTable,
                 router,
-                new ExitPacer(host),
+                new ExitPacer(host, router.getCongestionEstimator()),
                 new LatencyHistory(host.random()),
                 listener,
                 counters);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.Transport;
-import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.support.Alarm;
 
 class OverloadThrottleTest {
@@ -50,23 +49,6 @@ class OverloadThrottleTest {
         assertThat(stepCount).isBetween(1, 5);
 
         fixture.scheduler.runFor(Duration.ofSeconds(20));
-        assertThat(stepCount).isEqualTo(MAX_STEP_COUNT);
-    }
-
-    @Test
-    void delayedAcknowledgementsSlowTheStepsOfAHostWithoutLag() {
-        for (int peerIndex = 0; peerIndex < 6; peerIndex++) {
-            fixture.scheduler.runFor(Duration.ofMillis(100));
-            fixture.host
-                    .congestion()
-                    .recordAcknowledgement(
-                            new NodeId(peerIndex, 0), Duration.ofSeconds(1).toNanos());
-        }
-
-        runSteps();
-        assertThat(stepCount).isZero();
-
-        fixture.scheduler.runFor(Duration.ofMinutes(1));
         assertThat(stepCount).isEqualTo(MAX_STEP_COUNT);
     }
 

@@ -23,10 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class NodeClients implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
-
-    /** Longer than the node's 60 s for an insert, so that its retry-later arrives first. */
-    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(65);
-
+    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(60);
     private static final JsonMapper MAPPER = new JsonMapper();
 
     private final HttpClient client = HttpClient.newBuilder()

@@ -1,4 +1,4 @@
-package org.zinder.zircon.core.host;
+package org.zinder.zircon.core.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,9 @@
-package org.zinder.zircon.core.host;
+package org.zinder.zircon.core.routing;
 
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.model.NodeId;
 
 /**
@@ -27,11 +28,6 @@ public final class CongestionEstimator {
 
     private static final double FULL_CONGESTION_SHARE = 0.45;
 
-    /** Maintenance yields first: {@link #TOLERATED_SHARE} already counts as about {@link Transport#OVERLOAD_LAG}. */
-    private static final double LAG_FREE_SHARE = 0.1;
-
-    private static final Duration LAG_PER_SHARE = Duration.ofMillis(600);
-
     private final Scheduler scheduler;
 
     /** Each is ignored for a half-life, so one member alone cannot raise the share above the tolerated one. */
@@ -52,13 +48,8 @@ public final class CongestionEstimator {
         return (long) (congestion * congestion * MAX_FETCH_INTERVAL.toNanos());
     }
 
-    /** The lag of the event loop that would slow maintenance as much as the congestion should. */
-    public long getEquivalentLagNanos() {
-        return (long) (Math.max(0, getDecayedShare() - LAG_FREE_SHARE) * LAG_PER_SHARE.toNanos());
-    }
-
     /** {@code excessDelayNanos} is the time that the acknowledgement took beyond its link's lowest round trip. */
-    public void recordAcknowledgement(NodeId peer, long excessDelayNanos) {
+    void recordAcknowledgement(NodeId peer, long excessDelayNanos) {
         if (scheduler.getNanoTime() - sampledAtNanos >= MIN_SAMPLE_INTERVAL.toNanos() && !delayedPeers.contains(peer)) {
             boolean delayed = excessDelayNanos > MAX_EXCESS_DELAY.toNanos();
             delayedShare = (1 - SAMPLE_WEIGHT) * getDecayedShare() + (delayed ? SAMPLE_WEIGHT : 0);
