@@ -295,6 +295,11 @@ public final class ProtocolNode {
         }
 
         @Override
+        public void onRingLeft() {
+            client.closeTunnels();
+        }
+
+        @Override
         public void onNetworkGrown() {
             client.onNetworkGrown();
         }

@@ -56,6 +56,10 @@ public final class Client {
         pool.expireAllSoon();
     }
 
+    public void closeTunnels() {
+        pool.closeAll();
+    }
+
     ColorSet getRoutableColors() {
         return ColorSet.ALL.without(tunnels.getOwnColor());
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.link.Peer;
@@ -111,6 +112,10 @@ public final class TunnelPool {
     public void shortenBuildPause() {
         pacer.shortenPause();
         maintainSoon();
+    }
+
+    public void closeAll() {
+        Stream.concat(active.stream(), draining.stream()).toList().forEach(Tunnel::close);
     }
 
     public void expireAllSoon() {

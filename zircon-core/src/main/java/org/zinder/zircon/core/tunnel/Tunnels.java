@@ -38,6 +38,9 @@ public final class Tunnels {
     /** Without growth for this long, the size estimate has caught up and nodes behind NAT have joined the ring. */
     private static final Duration MEAN_SETTLING_TIME = Duration.ofMinutes(1);
 
+    /** Former ring neighbors name a node until their links to it time out, and their answers then travel for up to 8 s. */
+    private static final Duration PAUSE_AFTER_RING_DEPARTURE = Duration.ofSeconds(30);
+
     private final Host host;
     private final PeerTable peers;
     private final Listener listener;
@@ -49,9 +52,12 @@ public final class Tunnels {
     private final TunnelAdmission admission;
     private final Exit.Context exitContext;
     private final Alarm settledAlarm;
+    private final Alarm pauseAlarm;
     private int sizeAtLastDraw;
     private int lastNeighborCount;
     private boolean unreachable;
+    private boolean wasOnRing;
+    private boolean paused;
 
     /** Receives the changes of this package's state. */
     public interface Listener {
@@ -59,6 +65,9 @@ public final class Tunnels {
 
         /** The existing tunnels were drawn from a much smaller network. */
         void onNetworkGrown();
+
+        /** This node has lost its ring position, so its tunnels must carry no further request ({@code unlinkable}). */
+        void onRingLeft();
 
         void onGuardLoadChanged(int guardLoad);
 
@@ -93,6 +102,7 @@ public final class Tunnels {
                 counters);
         this.admission = new TunnelAdmission(host.scheduler(), segmentTable, dialer);
         this.settledAlarm = new Alarm(host.scheduler(), this::redrawAllGuards);
+        this.pauseAlarm = new Alarm(host.scheduler(), this::endPause);
     }
 
     public void start(List<StateStore.SavedGuard> savedGuards, int savedSizePeak) {
@@ -106,6 +116,13 @@ public final class Tunnels {
     /** A volunteer's guards wait for this, because the result decides how they are drawn. */
     public void onReachabilityTested(boolean isUnreachable) {
         unreachable = isUnreachable;
+        if (wasOnRing && !peers.isOnRing()) {
+            paused = true;
+            pauseAlarm.cancel();
+            pauseAlarm.runWithin(PAUSE_AFTER_RING_DEPARTURE);
+            listener.onRingLeft();
+        }
+        wasOnRing = peers.isOnRing();
         guards.start();
         onGuardsChanged();
     }
@@ -119,9 +136,9 @@ public final class Tunnels {
         return peers.getSelf().color();
     }
 
-    /** Empty while a volunteer has links to other colors and no ring position, so that it cannot fetch yet. */
+    /** Empty while a volunteer without a ring position has links to other colors or may be named to them. */
     public List<Peer> listLinkedGuards() {
-        return peers.isOnRing() || peers.isConfined() ? guards.listLinked() : List.of();
+        return peers.isOnRing() || (peers.isConfined() && !paused) ? guards.listLinked() : List.of();
     }
 
     /** Calls back once, never inside this call, with a tunnel through {@code guard} or with null. */
@@ -186,6 +203,11 @@ public final class Tunnels {
 
     public void handleClose(Peer sender, Message.TunnelClose close) {
         segmentTable.handleClose(sender, close);
+    }
+
+    private void endPause() {
+        paused = false;
+        onGuardsChanged();
     }
 
     /** An unreachable volunteer needs its links to other colors until it has a guard. */
