@@ -306,11 +306,21 @@ A second suspect is new in this build. Routing links are now probed once a minut
 concentrates 200 probes a node in the first seconds. And `DuplicateBudget` stops bypassing crashed peers once congestion has drained it.
 The run cannot separate the three.
 
-None of these has been tried:
-
-- Let `CongestionEstimator` drive `OverloadThrottle` and the inbound handshakes, beside the lag. The lookups give it samples.
-- Spread the probes after an outage over a longer time.
-- Reproduce it on 2,000 nodes first, by capping each machine's packet rate.
-
 The preload came close to a collapse too. Its first 50 s of single chunks took over 90% CPU on most hosts, with as many repeated
 inserts as first ones, since exits slow only fetches. It ended 20 s late, which left 984 cold documents at peak and not 1,000.
+
+### A reproduction, and a fix that did not repeat
+
+Two networks of 2,000 nodes on 10 machines each, with every machine capped at 140 Mbit/s, reproduce the refusals. Each host fetched
+24 single chunks a second, and two hosts were cut off for 40 s. In one network `CongestionEstimator` also drove `OverloadThrottle`,
+which is commit 8fae9e2c. These are the majority's fetches within 5 s:
+
+| Trial | Without it | With it |
+|---|---|---|
+| The first partition | 41% | 99.9% |
+| The variants swapped, and the same hosts cut off again, through which few tunnels ran | 100% | 99.99% |
+| Still swapped, and two other hosts | 96% | 84% |
+
+The first trial alone would have convinced me. The third contradicts it, so the commit is reverted. In the bad trials a host sent
+twice its cap, and routed fetches rose fivefold while reroutes rose less. So readers' duplicates of single chunks, which no budget
+bounds, may matter more than the dials. That is the next thing to try, with many more trials, and then spreading the probes over time.

@@ -177,3 +177,17 @@ At c0ad687 two single runs guessed a document's reader with 70.4% and 67.2% prec
 | | from the number of tunnels, which request ids also show | 92 / 80 | 74 / 76 | 75 | | |
 | | by closing a tunnel and timing the next | 100 / 100 | 100 / 98 | | | |
 | `exit` | The exit's, of the reader | 2.1 / 3.1 | 0.44 / 0.64 | 0.015 | 0.1 | 100 |
+
+## A volunteer that leaves the ring
+
+`audit linking --profile mixed` had not finished since the audit began to count every message that names a node without a ring
+position. At eb7b34eb it found 0.04%, 0.68% and 0.10% linked fetches at 16, 24 and 48 nodes, and none at 200.
+
+The first link at each size had the same cause. Around a one-way partition, a ring node behind NAT failed its reachability test,
+left the ring and kept reading. Up to 2 s later a former neighbor, which had not received that status yet, listed it to a node of
+another color. That node then counted as handling its address for all later fetches.
+
+The message says only that the node was on the ring, which was public. But exempting it would narrow the invariant, and a node
+cannot stop others from naming it. So it now closes its tunnels and waits 30 s: a ring link times out within 17 s, and an answer
+travels for at most 8 s. A former ring node that restarts and finds itself unreachable does not wait, since its two test rounds
+take about 17 s. That margin is small, and no test covers it.

@@ -91,3 +91,9 @@ Our first `day-night` scenario regained only 182 of 200 nodes by day, because sl
 
 What remains is inherent in a test without a quorum. A side that shrinks as slowly as in a night, and keeps over a third of the nodes,
 stays authoritative. So does a ring of only new nodes whose invites state no node count.
+
+## The cost of the 14-day runs
+
+Neither `partition-long --duration 338h` nor `partition-gradual --duration 342h` has finished, so they have no result. With 200 nodes
+on six idle cores they start at 4.7 simulated minutes a second, and had slowed to 2.2 after 65 minutes, in the ninth day. Allow over
+two hours. The main thread then spent 40% of its samples waiting for the others, and 15% in the replica census.

@@ -1,8 +1,7 @@
 # Soak
 
-Do memory, descriptors and threads stay flat under load and churn? Descriptors and threads did. Memory did not, until
-the heap was collected periodically. [Run C](#run-c-a-full-hour) has that fix. **Native memory still grows by 1 to 2 MiB an hour, and
-[no run has shown a limit](#run-g-the-growth-continues-without-the-jit).**
+Do memory, descriptors and threads stay flat under load and churn? Descriptors and threads did. **Memory still grows by 2 to 3 MiB an hour, and
+[no run has shown a limit](#run-g-the-growth-continues-without-the-jit).** Runs B to H forced collections, which [run I](#run-i-without-forced-collections-and-with-a-maximum-link-age) does not.
 
 Runs A and B had 100 node processes on one 8-core VM, and read `/proc` of each process every minute.
 
@@ -154,3 +153,20 @@ nodes' live heap also rose, from 9.7 to 10.3 MiB, near the level at which it sto
 
 The allocation has not been identified. The next experiment is a `nativemem` profile of a loaded process without the JIT. If a link's state is unbounded, a maximum
 age for links would bound it.
+
+## Run I: without forced collections, and with a maximum link age
+
+Commit afd06b04 ran 48 processes on `reference` for 100 minutes, on a 32-core VM at load averages of up to 120.
+
+    bin/zircon bench --dir DIR --duration 100m --cold-rate 5 --zipf-rate 5 --document-rate 0.05 --insert-rate 0.25 \
+      --cold-chunks 1000 --popular-chunks 300 --documents 4 --churn returning --warm-up 2s --idle 2s
+
+All 61,797 requests succeeded, besides three that lost their own node. Nothing was read back. No process exceeded 188 MiB, and the
+medians of threads and descriptors stayed at 30 and 27.
+
+| Ten minutes from | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Resident MiB, mean of all processes | 155.9 | 163.6 | 167.9 | 170.0 | 172.5 | 172.0 | 172.7 | 172.0 | 172.8 | 173.4 |
+
+After the first hour that mean grew by 1.9 MiB an hour, by least squares. Restarts lower it: the 33 processes that never crashed
+grew by 3.2. The run predates the longer keepalive interval and the higher compiler thresholds.
