@@ -191,3 +191,5 @@ The message says only that the node was on the ring, which was public. But exemp
 cannot stop others from naming it. So it now closes its tunnels and waits 30 s: a ring link times out within 17 s, and an answer
 travels for at most 8 s. A former ring node that restarts and finds itself unreachable does not wait, since its two test rounds
 take about 17 s. That margin is small, and no test covers it.
+
+Afterwards seeds 1, 11 and 21 gave 0 linked fetches of 3,006,800 on `mixed`.
