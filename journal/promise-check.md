@@ -8,6 +8,7 @@ the manual and the commands' help, without reading the core, the node, the simul
 [the review](#the-review-of-the-checkers-change).
 
 The tables below describe 9f453a2. [The check after the new data path](#the-check-after-the-new-data-path) adds rules and runs.
+[The check of 0.2.0](#the-check-of-020) has the latest results.
 
 ## What is promised
 
@@ -540,6 +541,89 @@ less useful than `recoverable`.
 | Revocation | A modified node that keeps using a replaced stamp key; forged or replayed bulletins; revocation during a partition |
 | Others | Partitions longer than 10 minutes, power loss, `unlinkable` and `deniable` |
 
+## The check of 0.2.0
+
+A model that wrote none of the product ran the three commands of `docs/history-checker.md`, once each, with randomly drawn seeds and an
+unchanged checker. It had [reviewed the latest changes](reviews.md#the-changes-between-afd06b04-and-4684d877) before. The machine had 32 cores,
+and each node its own process.
+
+### Which run checks which promise
+
+The default run checks the four promises of the requirements except `unlinkable`, as [listed above](#what-is-promised). It does not cover most of the newer
+ones. It also prints "holds" for `repaired`, `usable-space`, `accurate-check` and `revocation`, although none of its scenarios can break the
+first or the last two.
+
+| Promise | Source | Rule | Runs |
+|---|---|---|---|
+| A name gives the newest acknowledged edition, or retry-later | `names.md` | `newest-edition` | All |
+| Files of format 2 have the published bytes | `formats/files.md` | `verified-bytes` | All up to 1 MB; 18 for larger files, directories and collections |
+| Growth loses nothing and causes no not-found | The invariants | `durable`, `no-false-not-found` | 18 |
+| `get --invite` works as one command | `reading.md` | `verified-bytes`, `defined-answer`, `no-traces` | 18 |
+| Repeating an interrupted `put` or `get` gives the right bytes | `cli.md` | `verified-bytes`, `ack-after-k` | 18 |
+| `check` tells intact, recoverable and lost apart | `publishing.md` | `accurate-check` | 18 |
+| A revoked invite and a replaced stamp key stop working | `operating-a-network.md` | `revocation` | 18 |
+| Repair restores 12 copies, also with a retired stamp key | `storage.md` | `repaired` | 18; 19 with the current key |
+| 70% of unequal stores is usable, and a full network loses nothing | `storage.md` | `usable-space`, `durable` | 19 |
+
+The list of what is [not covered](#not-covered) still applies. No run checks a reader's color commitment or a bulletin that states a new size or new seeds.
+
+### Runs 18 and 19: growth, commands, revocation and full stores
+
+Both ran at 1beaffbd, beside simulations and a soak, at load averages of 46 to 126. The node changed twice afterwards: 4684d877 raised
+the largest debt of the duplicate budget from 3 to 6, and eb7b34eb removed the early confirmations. These runs were not repeated.
+
+    # Run 18
+    bin/zircon cluster up --dir DIR --nodes 20 --profile reference
+    bin/zircon history run --dir DIR --seed 1722963885 --step 15s --partition 1m --command-clients 2 \
+      --scenario revoke-invites,double-network,corrupt-file,lose-fifth,partition-fifth
+
+    # Run 19
+    bin/zircon cluster up --dir DIR --nodes 40 --profile reference --storage 7MB --max-storage 29MB
+    bin/zircon history run --dir DIR --seed 1159834671 --step 15s --insert-rate 0.5 --scenario fill-half,lose-fifth,fill-all,kill-fifth
+
+**Neither broke a promise.**
+
+| Measure | Run 18 | Run 19 |
+|---|---|---|
+| Fetches at healthy nodes within 5 s | All | All |
+| Fewest copies at an acknowledgement | 12 | 12 |
+| Fewest copies at the end | 12 | 12 |
+| Repair after the loss of a fifth | 110 s for 2,616 chunks | 84 s for 767 chunks |
+| Used space at the first 507 | | 91% |
+| Commands | 14 killed `put`, 11 resumed `get`, 37 `check` | |
+
+`check` exited with 75 for the lost file and for one of the two recoverable states, while `get` gave the definite answer each time. The rule
+allows that, but only one of three checks of a damaged file was informative.
+
+### Run 20: all default scenarios at full length
+
+    bin/zircon cluster up --dir DIR --nodes 100 --profile reference    # commit 193079f8
+    bin/zircon history run --dir DIR --seed 1649992029
+
+**It broke no promise, but the host was not idle.** Test suites ran beside it in minutes 0 to 17 and from minute 23, and may account for some of the
+load. Samples of the process list, 10 s apart, show no other work during `restart-all`.
+
+| Phase | Load | Fetches within 5 s | p99, ms |
+|---|---|---|---|
+| No fault | 58 | 1,418 of 1,418 | 577 |
+| A fifth killed | 25 | 1,320 of 1,320 | 924 |
+| Their restart with old disks, and after | 15 | 1,635 of 1,635 | 605 |
+| A fifth paused, and after | 9 | 2,276 of 2,276 | 1,069 |
+| A fifth cut off for 10 minutes, and after | 15 | 11,640 of 11,640 | 1,241 |
+| A fifth restarted with empty disks, and after | 18 | 1,740 of 1,740 | 1,555 |
+| All killed and restarted, and after | 59 | 1,434 of 1,434 | 622 |
+| A tenth replaced each minute, ten times, and after | 29 | 14,100 of 14,100 | 973 |
+| Read-back | | 3,417 of 3,417 chunks, 522 of 522 files, 4 of 4 names | 601 |
+
+Every chunk had at least 12 copies at its acknowledgement and at the end, and every chunk insert at a healthy node succeeded. A separate script
+read the history again. The slowest of 52,178 chunk fetches at nodes that were not paused took 4.63 s, so run 15's late answers did not recur.
+None of 7,599 answers with 404 was for an acknowledged item, and no complete body had wrong bytes.
+
+In the partition's first minute, only 93 of 107 resolves at healthy nodes succeeded. `available` covers chunks only, and `names.md` states that a name is less available.
+
+One change to the node followed, and no history run covers it. Since a0a010dc a volunteer that leaves the ring has no tunnel for 30 s. It fixes a
+break of `unlinkable` that the linking audit found, and that neither this checker nor the review did. By reading, it changes nothing for a
+node that keeps its ring position.
 ## The check of the manual
 
 The README and `docs/` were listed again at 30ae880. A script checked promises that the history checker does not cover,
