@@ -2,8 +2,6 @@ package org.zinder.zircon.testbed.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -102,7 +100,7 @@ class FairAdmissionTest {
 
     /** Gives each inbound link of a reader its own port, as if it came from another reader behind the same NAT. */
     private Transport addReaderPorts(Transport transport) {
-        return createProxy(Transport.class, (_, method, arguments) -> {
+        return ForwardedDials.createProxy(Transport.class, (_, method, arguments) -> {
             if (!method.getName().equals("listen")) {
                 return method.invoke(transport, arguments);
             }
@@ -118,14 +116,7 @@ class FairAdmissionTest {
     private Link assignPort(Link link) {
         InetSocketAddress address =
                 new InetSocketAddress(link.getRemoteAddress().getAddress(), ++lastReaderPort);
-        return createProxy(
-                Link.class,
-                (_, method, arguments) ->
-                        method.getName().equals("getRemoteAddress") ? address : method.invoke(link, arguments));
-    }
-
-    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+        return ForwardedDials.replaceAddress(link, address);
     }
 
     private static Query createOpenTunnel(Host host, TunnelPosition position) {

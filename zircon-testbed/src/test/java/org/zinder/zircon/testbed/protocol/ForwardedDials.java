@@ -27,14 +27,14 @@ final class ForwardedDials {
                 host.scheduler(), host.random(), transport, host.cryptography(), host.chunkStore(), host.stateStore());
     }
 
-    private static Link replaceAddress(Link link, InetSocketAddress address) {
+    static Link replaceAddress(Link link, InetSocketAddress address) {
         return createProxy(
                 Link.class,
                 (_, method, arguments) ->
                         method.getName().equals("getRemoteAddress") ? address : method.invoke(link, arguments));
     }
 
-    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    static <T> T createProxy(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }
