@@ -6,6 +6,7 @@ import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.name.Edition;
 import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.node.client.DirectoryClient;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.identity.NameKeyFile;
 import picocli.CommandLine.Command;
@@ -83,7 +84,7 @@ final class NameCommand {
             ZirconClient client = new ZirconClient(dataDirectory.requireEndpoint());
             LinkTarget content = client.resolveLink(target);
             // A link of another network would make the name unreadable.
-            client.open(content).close();
+            new DirectoryClient(client).getLinkInfo(content.link());
             Report report = new Report(key.getLink(), client.publishEdition(key, content.link()));
             if (printsJson) {
                 printJson(report);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.OptionalLong;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.KDF;
@@ -25,6 +26,8 @@ public final class NameCipher {
     private static final int KEY_BYTES = 32;
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
+    private static final int PREVIOUS_RANK_OFFSET = SignedChunk.PAYLOAD_BYTES - TAG_BYTES - Long.BYTES;
+    private static final long HAS_PREVIOUS_RANK = Long.MIN_VALUE;
 
     private final FileLink link;
 
@@ -53,6 +56,16 @@ public final class NameCipher {
         return record;
     }
 
+    /** As {@link #decrypt}, for a series of claims. */
+    Claim decryptClaim(Series series, SignedChunk chunk) {
+        ByteBuffer plaintext =
+                ByteBuffer.wrap(runCipher(Cipher.DECRYPT_MODE, series, chunk.getVersion(), chunk.getPayload()));
+        long field = plaintext.getLong(PREVIOUS_RANK_OFFSET);
+        return new Claim(
+                decrypt(series, chunk),
+                (field & HAS_PREVIOUS_RANK) == 0 ? OptionalLong.empty() : OptionalLong.of(SignedChunk.getRank(field)));
+    }
+
     /** Decodes the plaintext of a payload, or throws {@link MalformedContentException}. */
     public static NameRecord decodeRecord(byte[] plaintext, long rank) {
         try {
@@ -68,12 +81,13 @@ public final class NameCipher {
         }
     }
 
-    byte[] encrypt(Series.Kind kind, NameRecord record) {
+    byte[] encrypt(Series.Kind kind, NameRecord record, OptionalLong previousRank) {
         byte[] linkBytes = record.edition().link().toBytes();
         ByteBuffer plaintext = ByteBuffer.allocate(SignedChunk.PAYLOAD_BYTES - TAG_BYTES)
                 .putLong(record.getNumber())
                 .put((byte) linkBytes.length)
                 .put(linkBytes);
+        previousRank.ifPresent(rank -> plaintext.putLong(PREVIOUS_RANK_OFFSET, HAS_PREVIOUS_RANK | rank));
         return runCipher(Cipher.ENCRYPT_MODE, kind.getSeries(record), kind.getVersion(record), plaintext.array());
     }
 

@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.name;
 
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.zinder.zircon.core.file.FileKey;
@@ -47,11 +48,19 @@ public final class NameKey {
 
     /** The chunk that holds {@code record} in its series of {@code kind}. */
     public SignedChunk signRecord(Series.Kind kind, NameRecord record) {
+        return signRecord(kind, record, OptionalLong.empty());
+    }
+
+    SignedChunk signClaim(Claim claim) {
+        return signRecord(Series.Kind.CLAIMS, claim.record(), claim.previousRank());
+    }
+
+    private SignedChunk signRecord(Series.Kind kind, NameRecord record, OptionalLong previousRank) {
         NameCipher cipher = new NameCipher(link);
         return SignedChunk.sign(
                 privateKey,
                 cipher.deriveSalt(kind.getSeries(record)),
                 kind.getVersion(record),
-                cipher.encrypt(kind, record));
+                cipher.encrypt(kind, record, previousRank));
     }
 }

@@ -1,8 +1,8 @@
 package org.zinder.zircon.core.name;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -11,9 +11,9 @@ import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
-import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.name.NameResult.Failure;
 import org.zinder.zircon.core.name.Series.Kind;
@@ -22,8 +22,10 @@ import org.zinder.zircon.core.name.Series.Kind;
  * Publishes the next edition of a name, as a compare-and-set. An attempt first saves a claim whose rank exceeds that of
  * every earlier claim on the edition number, so what a failed attempt left on a few disks can never displace it. Then it
  * reads the editions, writes its own, and reads the claims. Of two overlapping attempts at least one therefore sees the
- * other, and backs off. At most one succeeds with each number, and every later edition builds on that one. Closing
- * the session cancels it.
+ * other, and backs off. At most one succeeds with each number, and every later edition builds on that one.
+ *
+ * <p>An attempt that backs off may have written its edition. The next one therefore looks for it in the lineage of the
+ * current edition, and reports its effect, or a conflict, only once that lineage is final.
  */
 public final class NamePublisher {
     /** Longer than a publisher needs from its claim to its acknowledgement, on links with 100 ms round trips. */
@@ -31,10 +33,12 @@ public final class NamePublisher {
 
     private final RandomGenerator random;
     private final Request request;
+    private final NameCipher cipher;
+    private final PublicationEffect effect;
     private @Nullable NameRecord previous;
-    private @Nullable Claim observedClaim;
+    private @Nullable ClaimId observedClaim;
 
-    private record Claim(long editionNumber, long version) {}
+    private record ClaimId(long editionNumber, long version) {}
 
     /** Decides whether the content may follow the name's current edition. */
     public interface Precondition {
@@ -50,17 +54,27 @@ public final class NamePublisher {
     }
 
     public NamePublisher(RandomGenerator random, Request request) {
+        this(random, request, null);
+    }
+
+    /** {@code known} is an earlier result for the name, as for {@link NameResolver#resolveName}. */
+    public NamePublisher(RandomGenerator random, Request request, @Nullable NameRecord known) {
         this.random = random;
         this.request = request;
+        this.cipher = new NameCipher(request.key().getLink());
+        this.effect = new PublicationEffect(request);
+        this.previous = known;
     }
 
     /**
-     * Calls back once, never inside this call, and with a success only after the edition is saved. After {@link
-     * Failure#CONTENDED}, wait for {@link #drawRetryDelay} and call this again.
+     * Calls back once unless cancelled, never inside this call, and with a success only after the edition is saved. After
+     * {@link Failure#CONTENDED}, wait for {@link #drawRetryDelay} and call this again. A cancelled attempt takes no
+     * further step, so it cannot build on an edition that is acknowledged later.
      */
-    public void startAttempt(ChunkSession session, Consumer<NameResult> callback) {
+    public Cancellable startAttempt(ChunkSession session, Consumer<NameResult> callback) {
         Attempt attempt = new Attempt(session, callback);
-        attempt.resolvePrevious(_ -> attempt.claimNextNumber());
+        attempt.resolvePrevious(_ -> attempt.selectContent());
+        return () -> attempt.pendingStep.cancel();
     }
 
     public Duration drawRetryDelay() {
@@ -70,6 +84,10 @@ public final class NamePublisher {
     private final class Attempt {
         private final ChunkSession session;
         private final Consumer<NameResult> callback;
+        private Cancellable pendingStep = () -> {};
+
+        /** If set, the attempt changes no content. It only makes the current lineage final, and then reports this. */
+        private @Nullable NameResult finalOutcome;
 
         Attempt(ChunkSession session, Consumer<NameResult> callback) {
             this.session = session;
@@ -78,86 +96,172 @@ public final class NamePublisher {
 
         /** Updates {@link #previous}, and tells {@code next} whether it has changed. */
         private void resolvePrevious(Consumer<Boolean> next) {
-            NameResolver.resolveName(session, Urgency.BULK, request.key().getLink(), previous, result -> {
-                if (result instanceof NameResult.Success(NameRecord record)) {
-                    boolean hasChanged = !record.equals(previous);
-                    previous = record;
-                    next.accept(hasChanged);
-                } else if (result == Failure.NOT_FOUND) {
-                    next.accept(false);
-                } else {
-                    callback.accept(result);
-                }
-            });
+            pendingStep = NameResolver.resolveName(
+                    session, Urgency.BULK, request.key().getLink(), previous, result -> {
+                        if (result instanceof NameResult.Success(NameRecord record)) {
+                            boolean hasChanged = !record.equals(previous);
+                            previous = record;
+                            next.accept(hasChanged);
+                        } else if (result == Failure.NOT_FOUND) {
+                            next.accept(false);
+                        } else {
+                            callback.accept(result);
+                        }
+                    });
         }
 
-        private void claimNextNumber() {
-            FileLink currentLink = previous == null ? null : previous.edition().link();
+        private void selectContent() {
+            NameRecord current = previous;
+            FileLink currentLink = current == null ? null : current.edition().link();
+            boolean isAccepted = request.precondition().acceptsEdition(currentLink);
             // An earlier attempt may have written the content without learning that it was the only one.
-            if (!request.content().equals(currentLink)
-                    && !request.precondition().acceptsEdition(currentLink)) {
+            if (request.content().equals(currentLink)
+                    || (isAccepted && (current == null || effect.getWrittenNumber() == 0))) {
+                claimNextNumber(request.content());
+            } else if (current == null) {
                 callback.accept(Failure.CONFLICT);
-                return;
+            } else {
+                LineageReader reader = new LineageReader(
+                        session,
+                        cipher,
+                        effect::isDecided,
+                        lineage -> onLineage(lineage, isAccepted),
+                        callback::accept);
+                pendingStep = reader;
+                reader.readFrom(current);
             }
-            Edition edition = new Edition(previous == null ? 1 : previous.getNumber() + 1, request.content());
-            fetchClaimVersion(edition.number(), version -> {
-                // A claim that is new since the last attempt probably belongs to a publisher that is still running.
-                Claim claim = new Claim(edition.number(), version);
-                if (version != SignedChunk.NO_VERSION && !claim.equals(observedClaim)) {
-                    observedClaim = claim;
-                    callback.accept(Failure.CONTENDED);
-                    return;
-                }
+        }
+
+        private void onLineage(List<NameRecord> lineage, boolean isAccepted) {
+            if (effect.findEffectiveRecord(lineage) instanceof NameRecord record) {
+                finalizeLineage(lineage.getFirst(), new NameResult.Success(record));
+            } else if (!effect.coversWrittenRecords(lineage)) {
+                callback.accept(Failure.RETRY_LATER);
+            } else if (isAccepted) {
+                claimNextNumber(request.content());
+            } else if (effect.getWrittenNumber() == 0) {
+                callback.accept(Failure.CONFLICT);
+            } else {
+                finalizeLineage(lineage.getFirst(), Failure.CONFLICT);
+            }
+        }
+
+        /**
+         * A rival may still displace {@code current}, and with it its lineage. If its claims do not exclude that, or if a
+         * written record has a higher number, only a further edition with the same content can.
+         */
+        private void finalizeLineage(NameRecord current, NameResult outcome) {
+            finalOutcome = outcome;
+            Runnable repeatContent = () -> claimNextNumber(current.edition().link());
+            if (current.getNumber() < effect.getWrittenNumber()) {
+                repeatContent.run();
+            } else {
+                commitEdition(current, repeatContent);
+            }
+        }
+
+        private void claimNextNumber(FileLink content) {
+            Edition edition = new Edition(previous == null ? 1 : previous.getNumber() + 1, content);
+            fetchVersion(Kind.CLAIMS, edition.number(), version -> {
                 long claimCount = Math.min(SignedChunk.getStep(version) + 1, SignedChunk.STEP_COUNT - 1);
                 long rank = (claimCount << Series.RANDOM_RANK_BITS) | random.nextLong(1L << Series.RANDOM_RANK_BITS);
-                saveClaim(new NameRecord(edition, rank));
+                NameRecord record = new NameRecord(edition, rank);
+                ClaimId claim = new ClaimId(edition.number(), version);
+                if (version == SignedChunk.NO_VERSION) {
+                    saveClaim(record);
+                } else if (claim.equals(observedClaim)) {
+                    requireNoEdition(edition.number(), () -> saveClaim(record));
+                } else {
+                    // A claim that is new since the last attempt probably belongs to a publisher that is still running.
+                    observedClaim = claim;
+                    callback.accept(Failure.CONTENDED);
+                }
             });
         }
 
         /**
-         * The previous edition is saved again, since its publisher may have failed. Editions thus have no gaps, and evidence
-         * that the next one is absent covers all later ones.
+         * A receipt, or a claim on the next number, is written only after an edition with {@code number} was saved. If the
+         * resolve missed that edition, a record of a higher rank would replace it.
+         */
+        private void requireNoEdition(long number, Runnable next) {
+            fetchVersion(
+                    Kind.RECEIPTS,
+                    number,
+                    receiptVersion -> fetchVersion(Kind.CLAIMS, number + 1, nextVersion -> {
+                        if (receiptVersion == SignedChunk.NO_VERSION && nextVersion == SignedChunk.NO_VERSION) {
+                            next.run();
+                        } else {
+                            resolvePrevious(hasChanged -> callback.accept(
+                                    hasChanged ? Failure.CONTENDED : Failure.LATER_EDITION_UNREACHABLE));
+                        }
+                    }));
+        }
+
+        /**
+         * The previous edition is saved again first, since its publisher may have failed. Editions thus have no gaps, and
+         * evidence that the next one is absent covers all later ones.
          */
         private void saveClaim(NameRecord record) {
-            List<Chunk> chunks = new ArrayList<>(List.of(request.key().signRecord(Kind.CLAIMS, record)));
-            if (previous != null) {
-                chunks.add(request.key().signRecord(Kind.EDITIONS, previous));
-            }
-            saveChunks(
-                    chunks,
+            NameRecord base = previous;
+            Claim claim = new Claim(record, base == null ? OptionalLong.empty() : OptionalLong.of(base.rank()));
+            Runnable saveOwnClaim = () -> saveChunk(
+                    request.key().signClaim(claim),
                     () -> resolvePrevious(hasChanged -> {
                         if (hasChanged) {
                             callback.accept(Failure.CONTENDED);
-                        } else if (previous != null && previous.isLastOfSeries()) {
-                            saveChunks(
-                                    List.of(request.key().signRecord(Kind.INDEX, previous)), () -> saveEdition(record));
+                        } else if (base != null && base.isLastOfSeries()) {
+                            saveRecord(Kind.INDEX, base, () -> saveEdition(record));
                         } else {
                             saveEdition(record);
                         }
                     }));
+            if (base == null) {
+                saveOwnClaim.run();
+            } else {
+                saveRecord(Kind.EDITIONS, base, saveOwnClaim);
+            }
         }
 
         private void saveEdition(NameRecord record) {
-            saveChunks(List.of(request.key().signRecord(Kind.EDITIONS, record)), () -> checkClaims(record));
+            if (finalOutcome == null) {
+                effect.addWrittenRecord(record);
+            }
+            commitEdition(record, () -> callback.accept(Failure.CONTENDED));
+        }
+
+        /** Ends the attempt if every later edition must build on {@code record}, and otherwise runs {@code onContention}. */
+        private void commitEdition(NameRecord record, Runnable onContention) {
+            saveRecord(Kind.EDITIONS, record, () -> saveReceipt(record, () -> checkClaims(record, onContention)));
+        }
+
+        /** The edition is already visible, so a failure here would leave its outcome unknown. The insert is repeated once. */
+        private void saveReceipt(NameRecord record, Runnable next) {
+            Chunk receipt = request.key().signRecord(Kind.RECEIPTS, record);
+            pendingStep = session.insert(receipt, outcome -> {
+                if (outcome == InsertResult.SAVED) {
+                    next.run();
+                } else {
+                    saveChunk(receipt, next);
+                }
+            });
         }
 
         /** A higher claim on this number may displace the edition, and one on the next may build on a rival of it. */
-        private void checkClaims(NameRecord record) {
-            fetchClaimVersion(
+        private void checkClaims(NameRecord record, Runnable onContention) {
+            fetchVersion(
+                    Kind.CLAIMS,
                     record.getNumber(),
-                    version -> fetchClaimVersion(record.getNumber() + 1, nextVersion -> {
+                    version -> fetchVersion(Kind.CLAIMS, record.getNumber() + 1, nextVersion -> {
                         if (version == Kind.CLAIMS.getVersion(record) && nextVersion == SignedChunk.NO_VERSION) {
-                            callback.accept(new NameResult.Success(record));
+                            callback.accept(finalOutcome == null ? new NameResult.Success(record) : finalOutcome);
                         } else {
-                            callback.accept(Failure.CONTENDED);
+                            onContention.run();
                         }
                     }));
         }
 
-        private void fetchClaimVersion(long editionNumber, LongConsumer next) {
-            ChunkKey seriesKey =
-                    new NameCipher(request.key().getLink()).getSeriesKey(new Series(Kind.CLAIMS, editionNumber));
-            session.fetch(seriesKey, Urgency.BULK, result -> {
+        private void fetchVersion(Kind kind, long editionNumber, LongConsumer next) {
+            pendingStep = session.fetch(cipher.getSeriesKey(new Series(kind, editionNumber)), Urgency.BULK, result -> {
                 switch (result) {
                     case FetchResult.Found(SignedChunk chunk) -> next.accept(chunk.getVersion());
                     case FetchResult.NotFound _ -> next.accept(SignedChunk.NO_VERSION);
@@ -166,23 +270,18 @@ public final class NamePublisher {
             });
         }
 
-        private void saveChunks(List<Chunk> chunks, Runnable next) {
-            List<InsertResult> outcomes = new ArrayList<>();
-            for (Chunk chunk : chunks) {
-                session.insert(chunk, outcome -> {
-                    outcomes.add(outcome);
-                    if (outcomes.size() < chunks.size()) {
-                        return;
-                    }
-                    if (outcomes.contains(InsertResult.NETWORK_FULL)) {
-                        callback.accept(Failure.NETWORK_FULL);
-                    } else if (outcomes.contains(InsertResult.RETRY_LATER)) {
-                        callback.accept(Failure.RETRY_LATER);
-                    } else {
-                        next.run();
-                    }
-                });
-            }
+        private void saveRecord(Kind kind, NameRecord record, Runnable next) {
+            saveChunk(request.key().signRecord(kind, record), next);
+        }
+
+        private void saveChunk(Chunk chunk, Runnable next) {
+            pendingStep = session.insert(chunk, outcome -> {
+                switch (outcome) {
+                    case SAVED -> next.run();
+                    case RETRY_LATER -> callback.accept(Failure.RETRY_LATER);
+                    case NETWORK_FULL -> callback.accept(Failure.NETWORK_FULL);
+                }
+            });
         }
     }
 }

@@ -21,11 +21,6 @@ public record NameRecord(Edition edition, long rank) implements Comparable<NameR
         return edition.number();
     }
 
-    /** The index of the series of editions that holds this record. */
-    long getSeriesIndex() {
-        return (getNumber() - 1) / SignedChunk.STEP_COUNT;
-    }
-
     boolean isLastOfSeries() {
         return getNumber() % SignedChunk.STEP_COUNT == 0;
     }

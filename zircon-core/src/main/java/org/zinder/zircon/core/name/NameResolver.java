@@ -20,7 +20,7 @@ import org.zinder.zircon.core.name.Series.Kind;
 /**
  * Finds the newest edition of a name in two rounds. The first reads the first series of editions, and a hint from the
  * index. The second reads the series to which the hint points. The index only saves rounds: the result rests on the
- * network's evidence that the next edition is absent. Closing the session cancels the resolve.
+ * network's evidence that the next edition is absent.
  */
 public final class NameResolver {
     /** Each 65,536 editions add a round, and this count suffices for 4 million. Beyond it the result is retry-later. */
@@ -48,11 +48,11 @@ public final class NameResolver {
     }
 
     /**
-     * Calls back once, never inside this call.
+     * Calls back once unless cancelled, never inside this call.
      *
      * @param known an earlier result for {@code name}, which saves a round; the new result is not older
      */
-    public static void resolveName(
+    public static Cancellable resolveName(
             ChunkSession session,
             Urgency urgency,
             FileLink name,
@@ -65,6 +65,7 @@ public final class NameResolver {
                         ? new Fetch(resolver.getOpenIndex(), true)
                         : new Fetch(Kind.EDITIONS.getSeries(known), false));
         resolver.startFetch(new Fetch(resolver.getOpenSeries(), false));
+        return resolver::cancelFetches;
     }
 
     /** The series that holds the edition after {@link #newest}, if there is one. */
@@ -130,7 +131,11 @@ public final class NameResolver {
     }
 
     private void finish(NameResult result) {
-        pendingFetches.values().forEach(Cancellable::cancel);
+        cancelFetches();
         callback.accept(result);
+    }
+
+    private void cancelFetches() {
+        pendingFetches.values().forEach(Cancellable::cancel);
     }
 }

@@ -11,11 +11,13 @@ public sealed interface NameResult {
         RETRY_LATER,
         /** Another publisher of the name is running. As after {@link #RETRY_LATER}, the edition may become visible. */
         CONTENDED,
+        /** A claim or a receipt proves that the name has a later edition than the one that it resolves to. */
+        LATER_EDITION_UNREACHABLE,
         /** The nodes that would hold the edition have no space. */
         NETWORK_FULL,
         /** The name's key has signed a chunk that violates the format. */
         MALFORMED,
-        /** The name's current edition does not meet the publisher's precondition. */
+        /** The name's current edition does not meet the publisher's precondition, and the request has no effect. */
         CONFLICT
     }
 }

@@ -14,21 +14,28 @@ public record Series(Kind kind, long index) {
         /** A copy of the last edition of each of 256 consecutive series of editions. */
         INDEX,
         /** The attempts to publish one edition number. */
-        CLAIMS;
+        CLAIMS,
+        /** A copy of one edition, written once that edition is saved. Its holders are not those of the editions. */
+        RECEIPTS;
 
         public Series getSeries(NameRecord record) {
-            return new Series(this, getPosition(record) / SignedChunk.STEP_COUNT);
+            return new Series(this, getPosition(record.getNumber(), record.rank()) / SignedChunk.STEP_COUNT);
         }
 
         long getVersion(NameRecord record) {
-            return SignedChunk.toVersion((int) (getPosition(record) % SignedChunk.STEP_COUNT), record.rank());
+            return getVersion(record.getNumber(), record.rank());
         }
 
-        private long getPosition(NameRecord record) {
+        long getVersion(long number, long rank) {
+            return SignedChunk.toVersion((int) (getPosition(number, rank) % SignedChunk.STEP_COUNT), rank);
+        }
+
+        private long getPosition(long number, long rank) {
             return switch (this) {
-                case EDITIONS -> record.getNumber() - 1;
-                case INDEX -> record.getSeriesIndex();
-                case CLAIMS -> record.getNumber() * SignedChunk.STEP_COUNT + (record.rank() >> RANDOM_RANK_BITS);
+                case EDITIONS -> number - 1;
+                case INDEX -> (number - 1) / SignedChunk.STEP_COUNT;
+                case CLAIMS -> number * SignedChunk.STEP_COUNT + (rank >> RANDOM_RANK_BITS);
+                case RECEIPTS -> number * SignedChunk.STEP_COUNT;
             };
         }
     }

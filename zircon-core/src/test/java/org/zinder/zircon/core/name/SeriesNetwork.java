@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.client.ChunkSession;
@@ -49,6 +50,31 @@ final class SeriesNetwork implements ChunkSession {
             events.remove(random.nextInt(4) > 0 ? events.size() - 1 : random.nextInt(events.size()))
                     .run();
         }
+    }
+
+    void runOldestEvents(int maxCount) {
+        for (int count = 0; count < maxCount && !events.isEmpty(); count++) {
+            events.removeFirst().run();
+        }
+    }
+
+    List<Runnable> removeEvents() {
+        List<Runnable> removed = List.copyOf(events);
+        events.clear();
+        return removed;
+    }
+
+    /** Does what repair does to the copies that failed inserts have left. */
+    void saveAllWrittenChunks() {
+        savedChunks.addAll(unsavedChunks);
+    }
+
+    /** Returns the removed chunks that were saved. */
+    List<SignedChunk> removeChunks(Predicate<SignedChunk> filter) {
+        List<SignedChunk> removed = savedChunks.stream().filter(filter).toList();
+        savedChunks.removeIf(filter);
+        unsavedChunks.removeIf(filter);
+        return removed;
     }
 
     /** Answers all open requests at a time, in the order of their start, and returns the number of such rounds. */

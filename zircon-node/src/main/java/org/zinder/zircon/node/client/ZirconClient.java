@@ -46,6 +46,8 @@ public final class ZirconClient {
     /** A status waits for no other node, and people ask for it when the node seems stuck. */
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final int MAX_EDITION_ATTEMPTS = 5;
+
     private final ApiEndpoint endpoint;
 
     public ZirconClient(ApiEndpoint endpoint) {
@@ -115,9 +117,24 @@ public final class ZirconClient {
         return FileLink.parse(request.receiveJson().path("link").asString());
     }
 
-    /** Makes {@code content} the next edition of a name, whatever its current one is. Returns once that is saved. */
+    /**
+     * Makes {@code content} the next edition of a name, whatever its current one is. Returns once that is saved. Each
+     * request states the edition that it replaces, so one that a paused node handles late cannot displace a later one.
+     */
     public Edition publishEdition(NameKey key, FileLink content) throws IOException {
-        return postEdition(Map.of("key", NameKeyFile.toText(key), "editionLink", content.toUri()));
+        for (int attemptCount = 0; attemptCount < MAX_EDITION_ATTEMPTS; attemptCount++) {
+            try {
+                return publishEdition(
+                        key, content, findEditionLink(key.getLink()).orElse(null));
+            } catch (TransferException e) {
+                if (e.getReason() != TransferException.Reason.CONTENT_CHANGED) {
+                    throw e;
+                }
+            }
+        }
+        throw new TransferException(
+                TransferException.Reason.RETRY_LATER,
+                "other publishers keep using this name's key; nothing was published");
     }
 
     /**
@@ -127,13 +144,22 @@ public final class ZirconClient {
     public Edition publishEdition(NameKey key, FileLink content, @Nullable FileLink expectedPrevious)
             throws IOException {
         String previous = expectedPrevious == null ? "" : expectedPrevious.toUri();
-        return postEdition(
-                Map.of("key", NameKeyFile.toText(key), "editionLink", content.toUri(), "previous", previous));
+        return readEdition(postJson(
+                "/v1/editions",
+                Map.of("key", NameKeyFile.toText(key), "editionLink", content.toUri(), "previous", previous),
+                JsonNode.class));
     }
 
     /** The newest edition of {@code name}. */
     public Edition resolveName(FileLink name) throws IOException {
         return readEdition(createGet("/v1/names/" + name.getId()).receiveJson());
+    }
+
+    /** The permanent link of the newest edition of {@code name}, or empty if it has none. */
+    public Optional<FileLink> findEditionLink(FileLink name) throws IOException {
+        return createGet("/v1/names/" + name.getId())
+                .receiveJsonIfFound()
+                .map(json -> readEdition(json).link());
     }
 
     /** The permanent link of the newest edition if {@code link} is a name, and otherwise {@code link} itself. */
@@ -218,10 +244,6 @@ public final class ZirconClient {
                 .findFirst()
                 .orElseThrow(() ->
                         new TransferException(TransferException.Reason.RETRY_LATER, "the node aborted the check"));
-    }
-
-    private Edition postEdition(Map<String, String> fields) throws IOException {
-        return readEdition(postJson("/v1/editions", fields, JsonNode.class));
     }
 
     private static Edition readEdition(JsonNode json) {

@@ -101,14 +101,7 @@ public final class CollectionPublisher {
 
     /** Empty if the name has no edition yet. */
     public Optional<FileLink> findCurrentEdition(NameKey key) throws IOException {
-        try {
-            return Optional.of(client.resolveLink(key.getLink()));
-        } catch (TransferException e) {
-            if (e.getReason() == TransferException.Reason.NOT_FOUND) {
-                return Optional.empty();
-            }
-            throw e;
-        }
+        return client.findEditionLink(key.getLink());
     }
 
     private @Nullable FileLink resolveBase(@Nullable FileLink base) throws IOException {

@@ -5,12 +5,13 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.MalformedContentException;
+import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.name.Edition;
 import org.zinder.zircon.core.name.NamePublisher;
 import org.zinder.zircon.core.name.NameRecord;
@@ -64,7 +65,8 @@ public final class NameService {
         if (!network.canInsert()) {
             throw TransferException.createNotPublisher();
         }
-        NamePublisher publisher = new NamePublisher(random, request);
+        NamePublisher publisher = new NamePublisher(
+                random, request, cache.findRecord(request.key().getLink()));
         long startNanos = System.nanoTime();
         NameResult result = runInSession(publisher::startAttempt);
         while (result == Failure.CONTENDED && System.nanoTime() - startNanos < CONTENTION_TIMEOUT.toNanos()) {
@@ -78,12 +80,15 @@ public final class NameService {
     }
 
     /** A session of its own would retire its tunnels, just before the edition's content needs them. */
-    private NameResult runInSession(BiConsumer<ChunkSession, Consumer<NameResult>> operation) throws IOException {
-        Future<NameResult> result = network.getSharedSession().submit(Failure.RETRY_LATER, (session, callback) -> {
-            operation.accept(session, callback);
-            return () -> {};
-        });
-        return Blocking.await(result::get);
+    private NameResult runInSession(BiFunction<ChunkSession, Consumer<NameResult>, Cancellable> operation)
+            throws IOException {
+        Future<NameResult> result = network.getSharedSession().submit(Failure.RETRY_LATER, operation);
+        try {
+            return Blocking.await(result::get);
+        } finally {
+            // A publication that outlived its client could displace an edition that is acknowledged later.
+            result.cancel(false);
+        }
     }
 
     private Edition requireEdition(FileLink name, NameResult result, String retryMessage) throws TransferException {
@@ -99,6 +104,10 @@ public final class NameService {
             case Failure.CONTENDED ->
                 throw new TransferException(
                         Reason.RETRY_LATER, "other publishers keep using this name's key; " + retryMessage);
+            case Failure.LATER_EDITION_UNREACHABLE ->
+                throw new TransferException(
+                        Reason.RETRY_LATER,
+                        "the name has a later edition whose holders do not answer, and publishing now would replace it");
             case Failure.NETWORK_FULL -> throw TransferException.createNetworkFull();
             case Failure.CONFLICT ->
                 throw new TransferException(

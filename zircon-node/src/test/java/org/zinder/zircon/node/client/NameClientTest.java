@@ -7,15 +7,25 @@ import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.name.Edition;
 import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.node.identity.NameKeyFile;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
+import tools.jackson.databind.json.JsonMapper;
 
 class NameClientTest extends ClientFixture {
     private static final NameKey KEY = NameKey.generate(new Random(1));
@@ -71,5 +81,30 @@ class NameClientTest extends ClientFixture {
                 .withMessageContaining("expected the link of a name");
         network.setPublisher(false);
         assertFailure(Reason.NOT_PUBLISHER, () -> client.publishEdition(KEY, content));
+    }
+
+    @Test
+    void disconnectOfThePublisherCancelsItsPendingRequests() throws Exception {
+        FileLink content = publishText("1");
+        BlockingQueue<CompletableFuture<FetchResult>> fetches = new LinkedBlockingQueue<>();
+        network.setFetchHandler(_ -> {
+            CompletableFuture<FetchResult> fetch = new CompletableFuture<>();
+            fetches.add(fetch);
+            return fetch;
+        });
+        String body = JsonMapper.shared()
+                .writeValueAsString(Map.of("key", NameKeyFile.toText(KEY), "editionLink", content.toUri()));
+        CompletableFuture<FetchResult> fetch;
+        try (Socket socket =
+                new Socket(server.getAddress().getAddress(), server.getAddress().getPort())) {
+            socket.getOutputStream()
+                    .write(("POST /v1/editions HTTP/1.1\r\nHost: 127.0.0.1:" + socket.getPort()
+                                    + "\r\nAuthorization: Bearer token\r\nContent-Length: " + body.length()
+                                    + "\r\n\r\n" + body)
+                            .getBytes(UTF_8));
+            fetch = fetches.take();
+        }
+
+        assertThat(fetch).failsWithin(Duration.ofMinutes(1)).withThrowableOfType(CancellationException.class);
     }
 }

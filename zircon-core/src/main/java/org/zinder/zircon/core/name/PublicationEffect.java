@@ -1,0 +1,68 @@
+package org.zinder.zircon.core.name;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.FileLink;
+
+/** Decides from the lineage of an edition, newest first, whether that edition already includes a request's effect. */
+final class PublicationEffect {
+    private final NamePublisher.Request request;
+
+    /** The editions with the request's content that may have reached a disk, in ascending order. */
+    private final List<NameRecord> writtenRecords = new ArrayList<>();
+
+    PublicationEffect(NamePublisher.Request request) {
+        this.request = request;
+    }
+
+    void addWrittenRecord(NameRecord record) {
+        writtenRecords.add(record);
+    }
+
+    /** The highest number that the request has written, or 0. */
+    long getWrittenNumber() {
+        return writtenRecords.isEmpty() ? 0 : writtenRecords.getLast().getNumber();
+    }
+
+    /** Whether older editions cannot change the result of {@link #findEffectiveRecord}. */
+    boolean isDecided(List<NameRecord> lineage) {
+        return findWrittenRecord(lineage) != null || (coversWrittenRecords(lineage) && findBaseIndex(lineage) >= 0);
+    }
+
+    /** Whether {@code lineage} is long enough to show every written record that it descends from. */
+    boolean coversWrittenRecords(List<NameRecord> lineage) {
+        return writtenRecords.isEmpty()
+                || lineage.getLast().getNumber() <= writtenRecords.getFirst().getNumber();
+    }
+
+    /** The edition by which this request, or an equal earlier one, took effect. */
+    @Nullable
+    NameRecord findEffectiveRecord(List<NameRecord> lineage) {
+        if (findWrittenRecord(lineage) instanceof NameRecord written) {
+            return written;
+        }
+        int baseIndex = findBaseIndex(lineage);
+        return baseIndex > 0 && getLink(lineage.get(baseIndex - 1)).equals(request.content())
+                ? lineage.get(baseIndex - 1)
+                : null;
+    }
+
+    private @Nullable NameRecord findWrittenRecord(List<NameRecord> lineage) {
+        return lineage.stream().filter(writtenRecords::contains).findFirst().orElse(null);
+    }
+
+    /** The index of the newest edition that meets the precondition, the size for "no edition", or -1. */
+    private int findBaseIndex(List<NameRecord> lineage) {
+        for (int index = 0; index < lineage.size(); index++) {
+            if (request.precondition().acceptsEdition(getLink(lineage.get(index)))) {
+                return index;
+            }
+        }
+        return lineage.getLast().getNumber() == 1 && request.precondition().acceptsEdition(null) ? lineage.size() : -1;
+    }
+
+    private static FileLink getLink(NameRecord record) {
+        return record.edition().link();
+    }
+}

@@ -1,0 +1,179 @@
+package org.zinder.zircon.core.name;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.name.NameResult.Failure;
+import org.zinder.zircon.core.name.Series.Kind;
+
+/** The result of a publication says what became of it. */
+class PublicationOutcomeTest {
+    private static final NameKey KEY = NameKey.generate(new Random(1));
+
+    private Random random = new Random(1);
+    private SeriesNetwork network = new SeriesNetwork(random);
+
+    private static FileLink createContent(long value) {
+        return new FileLink(new ChunkKey(value, 0, 0, 0), new FileKey(0, 0, 0, 0));
+    }
+
+    /** A {@code base} of 0 stands for a name without an edition. */
+    private NamePublisher createPublisher(long base, long value) {
+        FileLink expected = base == 0 ? null : createContent(base);
+        return new NamePublisher(
+                random, new NamePublisher.Request(KEY, createContent(value), link -> Objects.equals(link, expected)));
+    }
+
+    private void runAttempts(NamePublisher publisher, int maxCount, Consumer<NameResult> callback) {
+        publisher.startAttempt(network, result -> {
+            if (result == Failure.CONTENDED && maxCount > 1) {
+                runAttempts(publisher, maxCount - 1, callback);
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+
+    private NameResult runPublisher(NamePublisher publisher) {
+        List<NameResult> results = new ArrayList<>();
+        runAttempts(publisher, 20, results::add);
+        network.runEvents();
+        return results.getFirst();
+    }
+
+    private void resolveValue(Consumer<Long> next) {
+        NameResolver.resolveName(
+                network,
+                Urgency.BULK,
+                KEY.getLink(),
+                null,
+                result -> next.accept(
+                        result instanceof NameResult.Success(NameRecord record)
+                                ? record.edition().link().rootKey().word0()
+                                : 0L));
+    }
+
+    private long resolveValue() {
+        List<Long> values = new ArrayList<>();
+        resolveValue(values::add);
+        network.runEvents();
+        return values.getFirst();
+    }
+
+    private static Edition getEdition(NameResult result) {
+        assertThat(result).isInstanceOf(NameResult.Success.class);
+        return ((NameResult.Success) result).record().edition();
+    }
+
+    private void addBits(int bit, int lastBit, Map<Integer, NameResult> results) {
+        resolveValue(base -> runAttempts(createPublisher(base, base | 1L << bit), 12, result -> {
+            results.put(bit, result);
+            if (bit < lastBit) {
+                addBits(bit + 1, lastBit, results);
+            }
+        }));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.02})
+    void changeIsInTheFinalEditionAfterASuccessAndNeverAfterAConflict(double failureProbability) {
+        List<NameResult> allResults = new ArrayList<>();
+        for (int seed = 0; seed < 200; seed++) {
+            random = new Random(seed);
+            network = new SeriesNetwork(random);
+            network.failureProbability = failureProbability;
+            Map<Integer, NameResult> results = new HashMap<>();
+            for (int index = 0; index < 4; index++) {
+                addBits(3 * index, 3 * index + 2, results);
+            }
+            network.runEvents();
+            network.failureProbability = 0;
+            network.saveAllWrittenChunks();
+
+            long finalValue = resolveValue();
+            for (Map.Entry<Integer, NameResult> entry : results.entrySet()) {
+                boolean isAcknowledged = entry.getValue() instanceof NameResult.Success;
+                if (isAcknowledged || entry.getValue() == Failure.CONFLICT) {
+                    assertThat((finalValue >> entry.getKey() & 1) == 1)
+                            .as("seed %d: bit %d is set after %s", seed, entry.getKey(), entry.getValue())
+                            .isEqualTo(isAcknowledged);
+                }
+            }
+            assertThat(results.values().stream()
+                            .filter(NameResult.Success.class::isInstance)
+                            .map(result -> getEdition(result).number()))
+                    .as("seed %d", seed)
+                    .doesNotHaveDuplicates();
+            allResults.addAll(results.values());
+        }
+        assertThat(allResults).filteredOn(NameResult.Success.class::isInstance).hasSizeGreaterThan(400);
+        assertThat(allResults).filteredOn(result -> result == Failure.CONFLICT).hasSizeGreaterThan(400);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 2", "2, 3"})
+    void repeatOfARequestThatTookEffectGetsItsEditionAndChangesNothing(long base, long value) {
+        for (long next = 1; next <= 5; next++) {
+            runPublisher(createPublisher(next - 1, next));
+        }
+
+        assertThat(getEdition(runPublisher(createPublisher(base, value))))
+                .isEqualTo(new Edition(value, createContent(value)));
+        assertThat(runPublisher(createPublisher(base, value + 1))).isEqualTo(Failure.CONFLICT);
+        assertThat(resolveValue()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 0", "3, 1", "3, 2"})
+    void editionsThatTheResolveMissesAreNotReplaced(int editionCount, int visibleCount) {
+        for (long next = 1; next <= editionCount; next++) {
+            runPublisher(createPublisher(next - 1, next));
+        }
+        ChunkKey seriesKey = new NameCipher(KEY.getLink()).getSeriesKey(new Series(Kind.EDITIONS, 0));
+        List<SignedChunk> hiddenChunks = network.removeChunks(
+                chunk -> chunk.matchesKey(seriesKey) && SignedChunk.getStep(chunk.getVersion()) >= visibleCount);
+        int savedCount = network.savedChunks.size();
+
+        assertThat(runPublisher(createPublisher(visibleCount, 99))).isEqualTo(Failure.LATER_EDITION_UNREACHABLE);
+
+        assertThat(network.savedChunks).hasSize(savedCount);
+        network.savedChunks.addAll(hiddenChunks);
+        assertThat(resolveValue()).isEqualTo(editionCount);
+    }
+
+    @Test
+    void attemptThatIsCancelledAtAnyStepNeitherBlocksNorDisplacesTheNextPublication() {
+        List<NameResult> abandonedResults = new ArrayList<>();
+        for (int stepCount = 0; abandonedResults.isEmpty(); stepCount++) {
+            network = new SeriesNetwork(random);
+            runPublisher(createPublisher(0, 1));
+            var attempt = new NamePublisher(random, new NamePublisher.Request(KEY, createContent(2), _ -> true))
+                    .startAttempt(network, abandonedResults::add);
+            network.runOldestEvents(stepCount);
+            attempt.cancel();
+            List<Runnable> delayedEvents = network.removeEvents();
+
+            getEdition(runPublisher(
+                    new NamePublisher(random, new NamePublisher.Request(KEY, createContent(3), _ -> true))));
+            delayedEvents.forEach(network::addEvent);
+            network.runEvents();
+
+            assertThat(resolveValue()).as("cancelled after %d steps", stepCount).isEqualTo(3);
+        }
+    }
+}
