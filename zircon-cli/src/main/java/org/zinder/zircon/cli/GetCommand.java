@@ -2,10 +2,15 @@ package org.zinder.zircon.cli;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.OptionalInt;
 import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.node.client.ConcurrentDownloadException;
 import org.zinder.zircon.node.client.Downloader;
 import org.zinder.zircon.node.client.LocalFiles;
 import org.zinder.zircon.node.client.ZirconClient;
@@ -36,14 +41,21 @@ final class GetCommand extends LinkCommand {
     ExitCode runTransfer() throws IOException, InterruptedException {
         LinkTarget target = parseTarget();
         Path path = Path.of(output);
-        if (printsJson && (output.equals(STANDARD_STREAM) || isSpecialFile(path))) {
+        OptionalInt descriptor = output.equals(STANDARD_STREAM)
+                ? OptionalInt.of(StandardStreams.OUTPUT_DESCRIPTOR)
+                : StandardStreams.findDescriptor(path);
+        if (printsJson && (descriptor.isPresent() || isSpecialFile(path))) {
             throw new IllegalArgumentException("--json needs a file or directory as --output, got '" + output + "'");
         }
-        if (output.equals(STANDARD_STREAM)) {
+        if (descriptor.equals(OptionalInt.of(StandardStreams.OUTPUT_DESCRIPTOR))) {
             writeToStream(target, StandardStreams.openOutput());
-            return ExitCode.SUCCESS;
-        }
-        if (isSpecialFile(path)) {
+        } else if (descriptor.isPresent() && Files.isRegularFile(path)) {
+            // The shell has opened the file, so it must be neither replaced nor truncated.
+            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
+                writeToStream(target, FileErrors.wrapOutput(path, Channels.newOutputStream(channel)));
+                FileErrors.runWithPath(path, () -> channel.force(true));
+            }
+        } else if (isSpecialFile(path)) {
             // Renaming would replace the device or pipe itself, such as /dev/null.
             try (OutputStream stream = FileErrors.wrapOutput(path, Files.newOutputStream(path))) {
                 writeToStream(target, stream);
@@ -99,7 +111,7 @@ final class GetCommand extends LinkCommand {
                 })) {
             return new Downloader(client, progressBar).download(target, path);
         } catch (IOException e) {
-            if (!ShutdownNotice.isShuttingDown()) {
+            if (!ShutdownNotice.isShuttingDown() && !(e instanceof ConcurrentDownloadException)) {
                 reportPartialDownload(target, path);
             }
             throw e;

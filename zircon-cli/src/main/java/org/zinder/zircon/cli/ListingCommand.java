@@ -74,7 +74,7 @@ abstract class ListingCommand extends ReadCommand {
 
     private String formatPath(LinkTarget target, String path) {
         if (printsLinks) {
-            return target.link().toUri() + "/" + path;
+            return new LinkTarget(target.link(), path).toUri();
         }
         String prefix = EntryPaths.toPrefix(target.path());
         return path.substring(path.startsWith(prefix) ? prefix.length() : path.lastIndexOf('/') + 1);

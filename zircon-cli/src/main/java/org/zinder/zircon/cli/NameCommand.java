@@ -55,11 +55,11 @@ final class NameCommand {
             if (!target.link().isName()) {
                 throw new IllegalArgumentException("LINK is already a permanent link, and not a name");
             }
-            Report report = new Report(target.link(), connect().resolveName(target.link()));
+            Edition edition = connect().resolveName(target.link());
             if (printsJson) {
-                printJson(report);
+                printJson(new Report(target.link(), edition));
             } else {
-                getOutput().println(report.editionLink() + (target.path().isEmpty() ? "" : "/" + target.path()));
+                getOutput().println(new LinkTarget(edition.link(), target.path()).toUri());
             }
             return ExitCode.SUCCESS;
         }

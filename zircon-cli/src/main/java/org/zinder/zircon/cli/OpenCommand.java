@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
-import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.client.ZirconClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
@@ -40,8 +39,9 @@ final class OpenCommand extends ReadCommand {
         if (printsTicket && linkArguments.isEmpty()) {
             throw new CommandException(ExitCode.BAD_INPUT, "--player needs a LINK");
         }
-        Map<String, String> request =
-                linkArguments.isEmpty() ? Map.of() : Map.of("link", formatTarget(parseTarget(linkArguments)));
+        Map<String, String> request = linkArguments.isEmpty()
+                ? Map.of()
+                : Map.of("link", parseTarget(linkArguments).toUri());
         ZirconClient client = connect();
         JsonNode response = client.postJson(printsTicket ? "/v1/tickets" : "/v1/sign-ins", request, JsonNode.class);
         String url = client.getEndpoint()
@@ -62,10 +62,6 @@ final class OpenCommand extends ReadCommand {
             new CountDownLatch(1).await();
         }
         return ExitCode.SUCCESS;
-    }
-
-    private static String formatTarget(LinkTarget target) {
-        return target.link().toUri() + (target.path().isEmpty() ? "" : "/" + target.path());
     }
 
     private void startBrowser(String url) {

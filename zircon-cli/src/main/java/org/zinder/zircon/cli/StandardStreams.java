@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.zinder.zircon.node.files.FileErrors;
 
@@ -18,6 +19,12 @@ import org.zinder.zircon.node.files.FileErrors;
 final class StandardStreams {
     static final String OUTPUT_FAILURE = "cannot write to standard output";
 
+    static final int OUTPUT_DESCRIPTOR = 1;
+
+    /** The limit of Linux. */
+    private static final int MAX_SYMBOLIC_LINK_COUNT = 40;
+
+    private static final Path DESCRIPTOR_DIRECTORY = Path.of("/dev/fd");
     private static final Path INPUT_PATH = Path.of("/dev/stdin");
     private static final Path OUTPUT_PATH = Path.of("/dev/stdout");
 
@@ -52,6 +59,21 @@ final class StandardStreams {
         if (!commitOutput()) {
             throw new CommandException(ExitCode.FAILURE, OUTPUT_FAILURE);
         }
+    }
+
+    /** The descriptor of this process that {@code path} leads to, as {@code /dev/stdout} does, unless it is a directory. */
+    static OptionalInt findDescriptor(Path path) throws IOException {
+        Path link = path.toAbsolutePath();
+        for (int count = 0;
+                count < MAX_SYMBOLIC_LINK_COUNT && Files.isSymbolicLink(link) && !Files.isDirectory(link);
+                count++) {
+            if (Files.isDirectory(DESCRIPTOR_DIRECTORY)
+                    && Files.isSameFile(link.resolveSibling("."), DESCRIPTOR_DIRECTORY)) {
+                return OptionalInt.of(Integer.parseInt(String.valueOf(link.getFileName())));
+            }
+            link = link.resolveSibling(Files.readSymbolicLink(link));
+        }
+        return OptionalInt.empty();
     }
 
     /** Whether {@code path} is a link, such as {@code /dev/fd/3}, to the JVM's module image or a JAR that it runs. */

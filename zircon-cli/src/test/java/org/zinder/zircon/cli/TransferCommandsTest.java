@@ -19,9 +19,15 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinder.zircon.core.file.ChunkCipher;
+import org.zinder.zircon.core.file.FileEncoder;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.runtime.NodeJvm;
 import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterSettings;
@@ -205,6 +211,63 @@ class TransferCommandsTest {
         Outcome outcome = runRedirected(redirection, command, argument, "--data-dir", publisherDirectory);
         assertThat(outcome.stderr()).hasLineCount(1).contains("is closed");
         assertThat(outcome.exitCode()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @EnabledOnOs(OS.LINUX)
+    @CsvSource({"/dev/stdout, 1", "/dev/fd/7, 7"})
+    void outputToADescriptorIsAppendedToTheFileThatTheShellOpened(String path, int descriptor) throws Exception {
+        String link =
+                runProcess("text", "put", "-", "--data-dir", publisherDirectory).getOutput();
+        Path file = Files.writeString(directory.resolve("redirected"), "header ");
+
+        runRedirected(descriptor + ">>redirected", "get", link, "-o", path, "--data-dir", readerDirectory)
+                .getOutput();
+
+        assertThat(file).hasContent("header text");
+    }
+
+    @Test
+    void collectionWhoseFirstFileIsLostCanBecomeAnEdition() throws Exception {
+        FileEncoder encoder = new FileEncoder(new FileKey(1, 2, 3, 4));
+        encoder.append(new byte[ChunkCipher.BLOCK_BYTES]);
+        encoder.append(new byte[ChunkCipher.BLOCK_BYTES]);
+        FileEncoder.Ending ending = encoder.finish(new byte[1], Metadata.ofFile("lost.pdf"));
+        ZirconClient client = new ZirconClient(
+                new DataDirectory(Path.of(publisherDirectory)).findEndpoint().orElseThrow());
+        for (Chunk chunk : ending.chunks()) {
+            if (ending.link().listRootKeys().contains(chunk.getKey())) {
+                client.putChunk(chunk.getBytes());
+            }
+        }
+        String link = runProcess("", "add", ending.link().toUri(), "--data-dir", publisherDirectory)
+                .getOutput();
+        runProcess("", "name", "create", "lost.key").getOutput();
+
+        assertThat(runProcess("", "name", "publish", "lost.key", link, "--data-dir", publisherDirectory)
+                        .getOutput())
+                .isEqualTo(link);
+    }
+
+    @Test
+    void listedLinkOfANameThatEndsInASpaceOpensThatFile() throws Exception {
+        Path source = Files.createDirectory(directory.resolve("minutes"));
+        Files.writeString(source.resolve("report"), "first");
+        Files.writeString(source.resolve("report "), "second");
+        String link = runProcess("", "put", "minutes", "--data-dir", publisherDirectory)
+                .getOutput();
+
+        String listedLink = new String(
+                        runProcess("", "ls", "--links", link, "--data-dir", readerDirectory)
+                                .stdout(),
+                        UTF_8)
+                .lines()
+                .toList()
+                .getLast();
+
+        assertThat(runProcess("", "get", listedLink, "-o", "-", "--data-dir", readerDirectory)
+                        .getOutput())
+                .isEqualTo("second");
     }
 
     @Test

@@ -20,6 +20,11 @@ public record LinkTarget(FileLink link, String path) {
         return PastedLink.hasCompleteId(text);
     }
 
+    /** The text that {@link #parse} reads as this target. A slash protects white space at the end of the path. */
+    public String toUri() {
+        return link.toUri() + (path.isEmpty() ? "" : "/" + path) + (path.equals(path.stripTrailing()) ? "" : "/");
+    }
+
     /** Omits the path, so that no log line or exception message can contain a name. */
     @Override
     public String toString() {

@@ -78,9 +78,13 @@ final class ApiRequest {
         }
     }
 
+    int receiveStatus() throws IOException {
+        return callNode(connection::getResponseCode);
+    }
+
     /** Waits for the response and returns its body, or throws for a status of 300 or more. */
     InputStream receiveBody() throws IOException {
-        int status = callNode(connection::getResponseCode);
+        int status = receiveStatus();
         if (status < HttpURLConnection.HTTP_MULT_CHOICE) {
             return connection.getInputStream();
         }

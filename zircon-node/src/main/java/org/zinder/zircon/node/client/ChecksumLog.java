@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.files.FileErrors;
 
@@ -26,11 +27,12 @@ final class ChecksumLog {
     private final FileChannel channel;
     private final OutputStream records;
     private final MessageDigest blockDigest = Sha256.createDigest();
+    private @Nullable String key;
     private String downloadId;
     private long blockOffset;
     private int blockBytes;
 
-    /** {@code downloadId} is part of each checksum, so the log of another download matches nothing. */
+    /** The {@link ChecksumKey} and {@code downloadId} are part of each checksum, so the log of another user or download matches nothing. */
     ChecksumLog(Path path, FileChannel channel, String downloadId) {
         this.channel = channel;
         this.downloadId = downloadId;
@@ -109,10 +111,13 @@ final class ChecksumLog {
     }
 
     private byte[] createRecord(int length) {
+        if (key == null) {
+            key = ChecksumKey.loadOrCreateKey();
+        }
         blockDigest.update(ByteBuffer.allocate(Long.BYTES).putLong(blockOffset).array());
         return ByteBuffer.allocate(RECORD_BYTES)
                 .putInt(length)
-                .put(blockDigest.digest(downloadId.getBytes(UTF_8)))
+                .put(blockDigest.digest((downloadId + key).getBytes(UTF_8)))
                 .array();
     }
 }

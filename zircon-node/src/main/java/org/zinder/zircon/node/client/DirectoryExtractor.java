@@ -106,7 +106,7 @@ final class DirectoryExtractor {
                 Path path = index < keptPaths.size() ? keptPaths.get(index) : tree.createEntry(getRelativePath(index));
                 if (!entry.isEmptyDirectory()) {
                     long keptBytes = Math.clamp(resumeOffset - entry.offset(), 0, entry.sizeBytes());
-                    try (OutputStream output = staging.openFile(path, keptBytes)) {
+                    try (OutputStream output = staging.openFile(path, keptBytes, entry.sizeBytes())) {
                         stream.copyTo(
                                 output,
                                 entry.sizeBytes() - keptBytes,
@@ -117,6 +117,7 @@ final class DirectoryExtractor {
         } catch (TransferException e) {
             throw e.getReason() == TransferException.Reason.NOT_FOUND ? describeLostFile(e) : e;
         }
+        staging.addExpectedDirectories(tree.getDirectories());
         return new Downloader.Result(
                 destination, getFileCount(), getSizeBytes(), verifiedBytes, tree.listSubstitutes(destination));
     }
@@ -126,9 +127,13 @@ final class DirectoryExtractor {
                 .filter(entry -> entry.getEndOffset() > stream.getOffset())
                 .findFirst()
                 .orElseThrow();
+        return describeLostFile(lostEntry.path(), notFound);
+    }
+
+    static TransferException describeLostFile(String path, TransferException notFound) {
         return new TransferException(
                 notFound.getReason(),
-                lostEntry.path() + ": " + notFound.getMessage()
+                path + ": " + notFound.getMessage()
                         + "; 'zircon check' lists the state of each file, and LINK/PATH selects a readable one");
     }
 

@@ -16,6 +16,7 @@ import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.transfer.TransferException;
 
 /** Downloads files and directories. Repeating an interrupted download fetches only what is missing. */
 public final class Downloader {
@@ -69,7 +70,7 @@ public final class Downloader {
             long length = Files.isDirectory(staging.getContentPath(), LinkOption.NOFOLLOW_LINKS)
                     ? ChunkCipher.BLOCK_BYTES
                     : ZirconClient.TO_END;
-            try (ResumingStream stream = new ResumingStream(client, target, offset, length)) {
+            try (ResumingStream stream = openStream(target, offset, length)) {
                 if (isName) {
                     staging.getChecksumLog().setDownloadId(stream.getContent().entityTag());
                 }
@@ -85,7 +86,7 @@ public final class Downloader {
                 substitutes.addAll(result.substitutes());
                 staging.syncContent();
                 requireAbsent(path, mayReplace);
-                staging.moveContentTo(path);
+                staging.moveContentTo(path, mayReplace);
                 return new Result(
                         path, result.fileCount(), result.sizeBytes(), result.resumedBytes(), List.copyOf(substitutes));
             }
@@ -95,6 +96,36 @@ public final class Downloader {
     /** The directory that holds an unfinished {@link #download(LinkTarget, Path)} with these arguments, if one exists. */
     public static Optional<Path> findPartialDownload(LinkTarget target, Path output) {
         return Optional.of(StagingDirectory.getPath(getParent(output), target)).filter(Files::exists);
+    }
+
+    /** The content of a collection's directory starts with its first file, so that file's loss fails the request. */
+    private ResumingStream openStream(LinkTarget target, long offset, long length) throws IOException {
+        try {
+            return new ResumingStream(client, target, offset, length);
+        } catch (TransferException e) {
+            Optional<String> lostPath =
+                    e.getReason() == TransferException.Reason.NOT_FOUND ? findFirstFile(target) : Optional.empty();
+            throw lostPath.map(path -> DirectoryExtractor.describeLostFile(path, e))
+                    .orElse(e);
+        }
+    }
+
+    /** The first file with content below {@code target}, if that is a readable directory of a collection. */
+    private Optional<String> findFirstFile(LinkTarget target) throws IOException {
+        DirectoryClient directories = new DirectoryClient(client);
+        List<String> paths = new ArrayList<>();
+        try {
+            if (directories.getLinkInfo(target.link()).collectionRoot() != null) {
+                directories.listEntries(target, entry -> {
+                    if (paths.isEmpty() && entry.file().sizeBytes() > 0) {
+                        paths.add(entry.getPath());
+                    }
+                });
+            }
+        } catch (TransferException _) {
+            // The link, the path or the rest of the listing is not found either.
+        }
+        return paths.stream().filter(path -> !path.equals(target.path())).findFirst();
     }
 
     private DirectoryExtractor readListing(ResumingStream stream, LinkTarget target) throws IOException {
@@ -112,7 +143,8 @@ public final class Downloader {
     private static Path choosePath(
             StagingDirectory staging, Path directory, String name, List<SubstituteName> substitutes)
             throws IOException {
-        if (staging.supportsName(name)) {
+        // A later download would take such a name for its own partial result.
+        if (!StagingDirectory.isStagingName(name) && staging.supportsName(name)) {
             return LocalFiles.resolveChild(directory, name);
         }
         Path path = LocalFiles.resolveChild(directory, SubstituteName.deriveName(name, name));
@@ -139,7 +171,7 @@ public final class Downloader {
             Files.createFile(file);
         }
         long sizeBytes = stream.getContent().sizeBytes();
-        try (OutputStream output = staging.openFile(file, verifiedBytes)) {
+        try (OutputStream output = staging.openFile(file, verifiedBytes, sizeBytes)) {
             copyFile(stream, verifiedBytes, output);
         }
         return new Result(path, 1, sizeBytes, verifiedBytes, List.of());

@@ -7,12 +7,17 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.files.FileErrors;
@@ -47,6 +52,44 @@ public final class LocalFiles {
             Files.createDirectories(directory);
             PrivateFiles.syncDirectory(parent);
         }
+    }
+
+    /** Renames {@code source} over {@code destination}, and keeps the permissions of a file that is there. */
+    static void replaceFile(Path source, Path destination) throws IOException {
+        PosixFileAttributeView view = Files.getFileAttributeView(destination, PosixFileAttributeView.class);
+        if (view != null && Files.isRegularFile(destination, NOFOLLOW_LINKS)) {
+            Set<PosixFilePermission> permissions = view.readAttributes().permissions();
+            // A file system without permissions gives all files the same ones, and refuses to set any.
+            if (!permissions.equals(Files.getPosixFilePermissions(source))) {
+                Files.setPosixFilePermissions(source, permissions);
+            }
+        }
+        Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /**
+     * Renames {@code source}, or throws {@link FileAlreadyExistsException}. A rename replaces any file, also one that was
+     * created after a test for it. That of a directory can replace only an empty directory.
+     */
+    static void moveWithoutReplacing(Path source, Path destination) throws IOException {
+        if (Files.isDirectory(source, NOFOLLOW_LINKS)) {
+            Files.move(source, destination);
+            return;
+        }
+        try {
+            Files.createLink(destination, source);
+        } catch (FileSystemException | UnsupportedOperationException _) {
+            // FAT and exFAT have no hard links, so an empty file reserves the name.
+            Files.createFile(destination);
+            try {
+                Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
+            } catch (IOException e) {
+                Files.deleteIfExists(destination);
+                throw e;
+            }
+            return;
+        }
+        Files.delete(source);
     }
 
     /** {@code root} and everything below it, each directory before its children. */

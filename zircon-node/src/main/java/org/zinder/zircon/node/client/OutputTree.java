@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,6 +59,11 @@ final class OutputTree {
     /** Creates an empty file or directory, and its missing parents. */
     Path createEntry(String publishedPath) throws IOException {
         return allocateEntry(publishedPath, OutputTree::createPath);
+    }
+
+    /** The root, and each directory that was claimed or created. */
+    Collection<Path> getDirectories() {
+        return directories.values();
     }
 
     /** The substitutes, with the paths that they have once the root is renamed to {@code destination}. */

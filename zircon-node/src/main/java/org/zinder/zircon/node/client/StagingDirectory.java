@@ -1,38 +1,47 @@
 package org.zinder.zircon.node.client;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /** Holds a download and its checksums beside the destination until it is complete. */
 final class StagingDirectory implements AutoCloseable {
-    private static final Pattern NAME = Pattern.compile("zircon-\\p{XDigit}{24}\\.part");
+    private static final Pattern NAME = Pattern.compile("zircon-\\p{XDigit}{24}\\.part", Pattern.CASE_INSENSITIVE);
     private static final String LOG_NAME = "checksums";
     private static final int MAX_DELETE_ATTEMPTS = 20;
     private static final Duration DELETE_RETRY_DELAY = Duration.ofMillis(50);
 
     private final Path parent;
     private final Path path;
-    private final FileChannel logChannel;
+    private final Path logPath;
+    private final StagingLock lock;
     private final ChecksumLog checksumLog;
+    private final Map<Path, Long> expectedFileSizes = new HashMap<>();
+    private final List<Path> expectedDirectories = new ArrayList<>();
 
     StagingDirectory(Path parent, LinkTarget target) throws IOException {
         if (!Files.isDirectory(parent)) {
@@ -43,20 +52,38 @@ final class StagingDirectory implements AutoCloseable {
         }
         this.parent = parent;
         path = getPath(parent, target);
-        if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
+        if (Files.isSymbolicLink(path)) {
             Files.deleteIfExists(path);
-            PrivateFiles.createDirectories(path);
         }
-        Path logPath = path.resolve(LOG_NAME);
+        try {
+            PrivateFiles.createDirectories(path);
+            requireOwnDirectory();
+        } catch (NoSuchFileException | FileAlreadyExistsException deletedByFinishedDownload) {
+            throw new ConcurrentDownloadException(parent);
+        }
+        logPath = path.resolve(LOG_NAME);
         if (Files.isDirectory(logPath)) {
             LocalFiles.deleteRecursively(logPath);
         }
-        logChannel = FileChannel.open(logPath, CREATE, READ, WRITE, NOFOLLOW_LINKS);
-        if (!FileErrors.callWithPath(logPath, this::tryLock)) {
-            logChannel.close();
-            throw new IOException("another download of this link into " + parent + " is running");
+        lock = StagingLock.tryAcquire(getPath(parent.toRealPath(), target).resolve(LOG_NAME))
+                .orElseThrow(() -> new ConcurrentDownloadException(parent));
+        checksumLog = new ChecksumLog(logPath, lock.getChannel(), String.valueOf(path.getFileName()));
+    }
+
+    /** Its owner could read and replace the content. A new file shows as whom the file system records this user. */
+    private void requireOwnDirectory() throws IOException {
+        if (!path.getFileSystem().supportedFileAttributeViews().contains("owner")) {
+            return;
         }
-        checksumLog = new ChecksumLog(logPath, logChannel, String.valueOf(path.getFileName()));
+        Path probe = Files.createTempFile(path, "owner", null);
+        try {
+            if (!Files.getOwner(probe).equals(Files.getOwner(path, NOFOLLOW_LINKS))) {
+                throw new AccessDeniedException(
+                        path.toString(), null, "belongs to another user; choose another output directory");
+            }
+        } finally {
+            Files.deleteIfExists(probe);
+        }
     }
 
     static Path getPath(Path parent, LinkTarget target) {
@@ -77,8 +104,16 @@ final class StagingDirectory implements AutoCloseable {
         return checksumLog;
     }
 
-    /** Truncates a file of the content to {@code keptBytes}, and logs the checksums of what is appended to it. */
-    OutputStream openFile(Path file, long keptBytes) throws IOException {
+    void addExpectedDirectories(Collection<Path> directories) {
+        expectedDirectories.addAll(directories);
+    }
+
+    /**
+     * Truncates a file of the content to {@code keptBytes}, and logs the checksums of what is appended to it until it
+     * has {@code sizeBytes}.
+     */
+    OutputStream openFile(Path file, long keptBytes, long sizeBytes) throws IOException {
+        expectedFileSizes.put(file, sizeBytes);
         FileChannel channel = FileChannel.open(file, WRITE, NOFOLLOW_LINKS);
         try {
             FileErrors.runWithPath(file, () -> channel.truncate(keptBytes).position(keptBytes));
@@ -119,18 +154,48 @@ final class StagingDirectory implements AutoCloseable {
         }
     }
 
-    /** Follows {@link #syncContent}, so that after a power loss {@code destination} is either unchanged or complete. */
-    void moveContentTo(Path destination) throws IOException {
-        Files.move(getContentPath(), destination, StandardCopyOption.ATOMIC_MOVE);
+    /**
+     * Follows {@link #syncContent}, so that after a power loss {@code destination} is either unchanged or complete.
+     * Throws {@link FileAlreadyExistsException} if it exists, unless {@code mayReplace}.
+     */
+    void moveContentTo(Path destination, boolean mayReplace) throws IOException {
+        if (!isContentComplete()) {
+            throw new FileSystemException(
+                    path.toString(), null, "another program deleted or changed files during the download; repeat it");
+        }
+        if (mayReplace) {
+            LocalFiles.replaceFile(getContentPath(), destination);
+        } else {
+            LocalFiles.moveWithoutReplacing(getContentPath(), destination);
+        }
         PrivateFiles.syncDirectory(parent);
     }
 
-    /** Keeps the directory only if it holds something to resume. */
+    private boolean isContentComplete() throws IOException {
+        try {
+            for (Map.Entry<Path, Long> file : expectedFileSizes.entrySet()) {
+                BasicFileAttributes attributes =
+                        Files.readAttributes(file.getKey(), BasicFileAttributes.class, NOFOLLOW_LINKS);
+                if (!attributes.isRegularFile() || attributes.size() != file.getValue()) {
+                    return false;
+                }
+            }
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+        return expectedDirectories.stream().allMatch(directory -> Files.isDirectory(directory, NOFOLLOW_LINKS))
+                && lock.isAtPath();
+    }
+
+    /** Keeps the directory only if it holds something to resume. Once unlocked, it is deleted only if it is empty. */
     @Override
     public void close() throws IOException {
-        try (logChannel) {
+        try (lock) {
             if (Files.exists(getContentPath())) {
                 checksumLog.finishBlock();
+                return;
+            }
+            if (!tryDeleteChildren()) {
                 return;
             }
         }
@@ -139,21 +204,30 @@ final class StagingDirectory implements AutoCloseable {
         }
     }
 
-    /** FUSE and NFS keep a deleted file under another name until they have processed its closing. */
-    private boolean tryDelete() {
-        try {
-            LocalFiles.deleteRecursively(path);
+    /** The locked file is the last, since the next download may enter as soon as it is gone. */
+    private boolean tryDeleteChildren() {
+        try (Stream<Path> children = Files.list(path)) {
+            if (!lock.isAtPath()) {
+                return false;
+            }
+            for (Path child : children.filter(child -> !child.equals(logPath)).toList()) {
+                LocalFiles.deleteRecursively(child);
+            }
+            Files.delete(logPath);
             return true;
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException _) {
             return false;
         }
     }
 
-    private boolean tryLock() throws IOException {
+    /** FUSE and NFS keep a deleted file under another name until they have processed its closing. */
+    private boolean tryDelete() {
         try {
-            return logChannel.tryLock() != null;
-        } catch (OverlappingFileLockException heldByThisProcess) {
-            return false;
+            Files.deleteIfExists(path);
+            return true;
+        } catch (IOException e) {
+            boolean hasNextOwner = Files.exists(logPath);
+            return hasNextOwner;
         }
     }
 }

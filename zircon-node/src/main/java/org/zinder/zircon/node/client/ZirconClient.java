@@ -46,6 +46,7 @@ public final class ZirconClient {
     /** A status waits for no other node, and people ask for it when the node seems stuck. */
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
     private static final int MAX_EDITION_ATTEMPTS = 5;
 
     private final ApiEndpoint endpoint;
@@ -195,6 +196,11 @@ public final class ZirconClient {
         if (isRange) {
             boolean isUnbounded = length == TO_END || length > Long.MAX_VALUE - offset;
             request.setHeader("Range", "bytes=" + offset + "-" + (isUnbounded ? "" : offset + length - 1));
+        }
+        // HTTP has no range of empty content.
+        if (offset == 0 && isRange && request.receiveStatus() == HTTP_RANGE_NOT_SATISFIABLE) {
+            request.abort();
+            return open(target);
         }
         InputStream body = new ResponseStream(request);
         String size = request.getHeader(isRange ? "Content-Range" : "Content-Length");

@@ -114,7 +114,15 @@ final class ConcatenatedFiles extends BlockInputStream {
 
     private InputStream openRun(FileLink source, long offset, long length) throws IOException {
         if (length <= HEAD_BYTES) {
-            return new ByteArrayInputStream(collection.readRange(source, offset, (int) length));
+            try {
+                return new ByteArrayInputStream(collection.readRange(source, offset, (int) length));
+            } catch (TransferException e) {
+                // A stream delivers the files before a lost block, so that the position of its failure shows the lost
+                // file.
+                if (e.getReason() != TransferException.Reason.NOT_FOUND) {
+                    throw e;
+                }
+            }
         }
         InputStream stream = collection.openRange(source, offset, length);
         try {

@@ -7,7 +7,7 @@ import java.text.Normalizer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -20,7 +20,18 @@ final class PastedPath {
     private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cf}&&[^\\u200C\\u200D]]");
 
     private static final Pattern SPACE = Pattern.compile("\\p{Zs}");
-    private static final Pattern LAST_EXTENSION = Pattern.compile("(?s).*\\.\\d?\\p{Alpha}\\p{Alnum}*+");
+    private static final Pattern EXTENSION = Pattern.compile("\\.\\d?\\p{Alpha}\\p{Alnum}*+");
+
+    /** A space, or a dash or punctuation that needs none. A slash in the last word would continue the path instead. */
+    private static final Pattern SENTENCE_REST =
+            Pattern.compile("(?s)(" + TRAILING_CHARACTER + "{0,3}\\s|[—–…。、，！？；：])(.*\\s)?[^/\\s]*");
+
+    /** Such text may be the rest of a longer name, as in "a.pdf copy.pdf", unless it has two words before its last. */
+    private static final Pattern NAME_REST =
+            Pattern.compile("(?s)(?!.*\\s\\p{L}+\\s+\\p{L}+\\s).*" + EXTENSION + TRAILING_CHARACTER + "*");
+
+    /** Each extension may cost a lookup, so only the first ones can end the name. */
+    private static final int MAX_EXTENSION_COUNT = 8;
 
     /** Each spelling costs a lookup in the network, so a longer run of punctuation is only tried as a whole. */
     private static final int MAX_KEPT_TRAILING_CHARACTERS = 3;
@@ -64,10 +75,17 @@ final class PastedPath {
             spellings.add(text.substring(0, text.offsetByCodePoints(end, keptCount)));
         }
         // Only an extension shows where a name ends and a sentence continues: "Volume 2" must not open "Volume".
-        Matcher name = LAST_EXTENSION.matcher(text);
-        if (name.lookingAt() && text.substring(name.end()).matches(TRAILING_CHARACTER + "{0,3}\\s[^/]*")) {
-            spellings.add(name.group());
-        }
+        EXTENSION
+                .matcher(text)
+                .results()
+                .map(MatchResult::end)
+                .limit(MAX_EXTENSION_COUNT)
+                .filter(nameEnd ->
+                        SENTENCE_REST.matcher(text.substring(nameEnd)).matches()
+                                && !NAME_REST.matcher(text.substring(nameEnd)).matches())
+                .toList()
+                .reversed()
+                .forEach(nameEnd -> spellings.add(text.substring(0, nameEnd)));
     }
 
     private static String decodePercent(String path) {

@@ -44,6 +44,11 @@ class PastedPathTest extends ClientFixture {
         "\u202aa\u00a0b.pdf\u202c., a b.pdf",
         "a%20b.pdf., a b.pdf",
         "'a b.pdf, enjoy it!', a b.pdf",
+        "a b.pdf，很好看。, a b.pdf",
+        "a b.pdf at 8 p.m. tonight, a b.pdf",
+        "a b.pdf and/or save it, a b.pdf",
+        "a b.pdf see also notes.pdf, a b.pdf",
+        "a b.pdf—it is good, a b.pdf",
         "c++%20(1)., c++ (1)",
         "100%.html., 100%.html",
         "Volume/., Volume",
@@ -66,7 +71,17 @@ class PastedPathTest extends ClientFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Volume 2", "Volume/*", "a b.pdf.zip", "a b.pdf copy.pdf", "cafe", "caf\u00e9/missing"})
+    @ValueSource(
+            strings = {
+                "Volume 2",
+                "Volume/*",
+                "a b.pdf.zip",
+                "a b.pdf copy.pdf",
+                "a b.pdf copy 2.pdf.",
+                "a b.pdf old/1",
+                "cafe",
+                "caf\u00e9/missing"
+            })
     void differentNameIsNotFound(String pastedPath) {
         assertFailure(Reason.NOT_FOUND, () -> client.resolvePath(LinkTarget.parse(link + "/" + pastedPath)));
     }

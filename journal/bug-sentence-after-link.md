@@ -1,0 +1,13 @@
+# A sentence after a link hid its path
+
+**Found by** an independent test of the page.
+
+**Symptom.** `LINK/clip.mp4 at 8 p.m. tonight`, `… and/or save it`, `… see also notes.pdf`, and text after a dash or a Chinese comma gave "no
+such path".
+
+**Cause.** Only the last extension in the text could end the name, and only before a space and no slash.
+
+**Fix.** Any of the first 8 extensions can, the longest name first. Text that itself ends in an extension counts as a sentence only with two
+words before its last, so that an absent `a.pdf copy.pdf` still does not open `a.pdf`.
+
+**Test.** `PastedPathTest`.

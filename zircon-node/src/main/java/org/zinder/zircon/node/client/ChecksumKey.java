@@ -1,0 +1,36 @@
+package org.zinder.zircon.node.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
+import org.zinder.zircon.node.config.SystemPaths;
+import org.zinder.zircon.node.files.SmallFiles;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/** The user's secret in the checksums of partial downloads. Without it, whoever knows a link could forge them. */
+final class ChecksumKey {
+    private static final String PROCESS_KEY = UUID.randomUUID().toString();
+
+    private ChecksumKey() {}
+
+    /** If the key cannot be stored, downloads still work, and only this process can resume them. */
+    static synchronized String loadOrCreateKey() {
+        try {
+            Path directory = SystemPaths.getStateHome().resolve("zircon-downloads");
+            Path file = directory.resolve("checksum-key");
+            Optional<String> key = SmallFiles.readIfPresent(file).filter(text -> text.length() == PROCESS_KEY.length());
+            if (key.isPresent()) {
+                return key.get();
+            }
+            PrivateFiles.createDirectories(directory);
+            PrivateFiles.replace(file, PROCESS_KEY.getBytes(US_ASCII));
+            // Another process may have created its key at the same time.
+            return SmallFiles.readIfPresent(file).orElse(PROCESS_KEY);
+        } catch (IOException | IllegalArgumentException _) {
+            return PROCESS_KEY;
+        }
+    }
+}
