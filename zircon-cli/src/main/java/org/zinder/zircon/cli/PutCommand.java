@@ -69,6 +69,11 @@ final class PutCommand extends SourceCommand {
         return ExitCode.SUCCESS;
     }
 
+    @Override
+    boolean permitsSecretFile() {
+        return !hasBase();
+    }
+
     /** A dry run of a plain directory needs no node, whatever its size. */
     private boolean isCollection(LocalSource source) {
         boolean isLarge = !isDryRun && source.listFiles().size() > MAX_PACKED_ENTRY_COUNT;
@@ -93,14 +98,12 @@ final class PutCommand extends SourceCommand {
     }
 
     private Report publishEdition(NameKey nameKey, FileLink link, Metadata metadata) throws IOException {
-        try {
-            long number = connect().publishEdition(nameKey, link).number();
-            printNotice("published as edition " + number);
-            return new Report(link.toUri(), metadata.name(), nameKey.getLink().toUri(), number, null);
-        } catch (IOException | RuntimeException e) {
-            printNotice("the content is saved; to finish, run: zircon name publish KEY_FILE " + link.toUri());
-            throw e;
-        }
+        // The resume token is gone, and a signal may end the process at any time, so the link is printed first.
+        printNotice("the content is saved; if its edition is not published, run: zircon name publish KEY_FILE "
+                + link.toUri());
+        long number = connect().publishEdition(nameKey, link).number();
+        printNotice("published as edition " + number);
+        return new Report(link.toUri(), metadata.name(), nameKey.getLink().toUri(), number, null);
     }
 
     private boolean isStream() throws IOException {

@@ -5,10 +5,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.node.client.LocalSource;
 import org.zinder.zircon.node.client.SourceFilter;
 import org.zinder.zircon.node.collection.CatalogFile;
 import org.zinder.zircon.node.collection.CollectionUpdate;
+import org.zinder.zircon.node.identity.SecretFiles;
 import picocli.CommandLine.Option;
 
 /** A command that publishes local files. */
@@ -38,12 +40,26 @@ abstract class SourceCommand extends PublishCommand {
         }
     }
 
+    /** Whether a file that is given as PATH gets a link of its own, which only this user learns. */
+    boolean permitsSecretFile() {
+        return false;
+    }
+
     final LocalSource scanSource(Path path, @Nullable String publishedName) throws IOException {
         SourceFilter filter = new SourceFilter(includesHidden, excludePatterns);
         LocalSource source = new LocalSource(path, publishedName, filter);
         if (nameKeyFile != null && source.containsFile(nameKeyFile)) {
             throw new IllegalArgumentException(
                     "PATH includes the private key " + nameKeyFile + "; move the key elsewhere, or use --exclude");
+        }
+        if (source.findSecret().orElse(null) instanceof SecretFiles.Secret secret) {
+            String problem = secret.file() + " holds " + secret.description();
+            if (!permitsSecretFile() || source.getMetadata().kind() == ContentKind.DIRECTORY) {
+                throw new IllegalArgumentException(
+                        problem
+                                + "; move it elsewhere, or use --exclude. To share it, publish it by itself with 'zircon put FILE'");
+            }
+            printNotice(problem + ", which anyone with the link can use");
         }
         source.getSkippedPaths().forEach((skippedPath, reason) -> {
             switch (reason) {

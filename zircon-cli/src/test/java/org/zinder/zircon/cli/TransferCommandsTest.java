@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.identity.NameKeyFile;
 import org.zinder.zircon.node.runtime.NodeJvm;
 import org.zinder.zircon.testbed.cluster.Cluster;
 import org.zinder.zircon.testbed.cluster.ClusterSettings;
@@ -94,6 +96,37 @@ class TransferCommandsTest {
         assertThat(runProcess("", "name", "resolve", name, "--data-dir", readerDirectory)
                         .getOutput())
                 .isEqualTo(firstLink);
+    }
+
+    @Test
+    void copyOfAKeyOrAnInviteIsNotPublishedWithADirectory() throws Exception {
+        String key = NameKeyFile.toText(NameKeyFile.create(directory.resolve("site.key")));
+        Path copy = Files.createDirectory(directory.resolve("site")).resolve("notes.txt");
+        Files.writeString(copy, ("Backup:\n" + key + key).replace("\n", "\r\n> "), StandardCharsets.UTF_16);
+        for (String command : List.of("put", "add")) {
+            Outcome outcome =
+                    runProcess("", command, "site", "--name-key", "site.key", "--data-dir", publisherDirectory);
+            assertThat(outcome.exitCode()).isEqualTo(2);
+            assertThat(outcome.stderr()).contains("notes.txt holds the private key of a name");
+        }
+        assertThat(runProcess("", "put", "site/notes.txt", "--dry-run").getOutput())
+                .isEqualTo("notes.txt");
+        assertThat(runProcess("", "put", publisherDirectory, "--dry-run").stderr())
+                .contains(" holds an invite");
+
+        Files.writeString(copy, "A key is between -----BEGIN ZIRCON NAME KEY----- and -----END ZIRCON NAME KEY-----.");
+        assertThat(runProcess("", "put", "site", "--dry-run").getOutput()).isEqualTo("notes.txt");
+    }
+
+    @Test
+    void fileLinkIsPrintedBeforeItsEditionIsPublished() throws Exception {
+        NameKeyFile.create(directory.resolve("a.key"));
+        Files.writeString(directory.resolve("a.txt"), "text");
+
+        Outcome outcome = runProcess("", "put", "a.txt", "--name-key", "a.key", "--data-dir", publisherDirectory);
+
+        assertThat(outcome.stderr())
+                .containsSubsequence("name publish KEY_FILE " + outcome.getOutput(), "published as edition");
     }
 
     @Test

@@ -2,6 +2,8 @@ package org.zinder.zircon.node.client;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
@@ -10,22 +12,30 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.DirectoryEncoder;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.model.Sha256;
+import org.zinder.zircon.node.identity.SecretFiles;
+import org.zinder.zircon.node.transfer.ParallelMapper;
 
 /** A local file or directory to publish. Scanning finds unreadable files and invalid names before anything is sent. */
 public final class LocalSource {
+    private static final int SCAN_THREAD_COUNT = 4;
+
     private final Path givenPath;
     private final Path root;
     private final SourceFilter filter;
@@ -43,10 +53,11 @@ public final class LocalSource {
         this.filter = filter;
         givenPath = path;
         root = path.toRealPath();
-        Path ownName = path.toAbsolutePath().normalize().getFileName();
+        Path ownName = findOwnName(path.toAbsolutePath());
         String publishedName = name != null ? name : ownName == null ? "" : ownName.toString();
         if (Files.isDirectory(root)) {
             metadata = Metadata.ofDirectory(publishedName);
+            filter.setRoot(path, root);
             scanDirectory(root, "");
             entries.sort(Comparator.comparing(SourceFile::relativePath, EntryPaths::compare));
         } else {
@@ -75,6 +86,21 @@ public final class LocalSource {
                 && entries.stream().map(SourceFile::path).anyMatch(file.toRealPath()::equals);
     }
 
+    /** The first file that holds a private key. It reads every file of up to {@link SecretFiles#MAX_FILE_BYTES}. */
+    public Optional<SecretFiles.Secret> findSecret() throws IOException {
+        List<SourceFile> smallFiles = entries.stream()
+                .filter(entry -> entry.sizeBytes() > 0 && entry.sizeBytes() <= SecretFiles.MAX_FILE_BYTES)
+                .toList();
+        return ParallelMapper.mapElements(smallFiles, SCAN_THREAD_COUNT, file -> {
+                    try (InputStream content = file.openContent()) {
+                        return SecretFiles.findSecret(file.path(), content);
+                    }
+                })
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
     public long getFileCount() {
         return entries.stream().filter(entry -> !entry.isEmptyDirectory()).count();
     }
@@ -98,16 +124,29 @@ public final class LocalSource {
     UploadSource toUploadSource() throws IOException {
         byte[] listing = metadata.kind() == ContentKind.DIRECTORY ? encodeListing() : new byte[0];
         List<SourceStream.HashedFile> files = new ArrayList<>();
+        MessageDigest digest = Sha256.createDigest();
+        digest.update(listing);
+        OutputStream packedContent = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
         for (SourceFile entry : entries) {
             if (!entry.isEmptyDirectory()) {
-                files.add(new SourceStream.HashedFile(entry, entry.computeHash()));
+                files.add(new SourceStream.HashedFile(entry, entry.copyAndHash(packedContent)));
             }
         }
         return new UploadSource(
                 metadata,
                 listing.length + getSizeBytes(),
+                new ContentHash(digest.digest()),
                 root.toString(),
                 () -> new SequenceInputStream(new ByteArrayInputStream(listing), new SourceStream(files)));
+    }
+
+    /** After a symbolic link, {@code ..} is the parent of the link's target, which {@link Path#normalize} ignores. */
+    private @Nullable Path findOwnName(Path path) {
+        return switch (String.valueOf(path.getFileName())) {
+            case "." -> findOwnName(Objects.requireNonNull(path.getParent()));
+            case ".." -> root.getFileName();
+            default -> path.getFileName();
+        };
     }
 
     private void scanDirectory(Path directory, String prefix) throws IOException {
@@ -138,7 +177,7 @@ public final class LocalSource {
             }
         }
         if (entries.size() == previousCount && !prefix.isEmpty()) {
-            entries.add(new SourceFile(directory, prefix, 0, FileTime.fromMillis(0), FileTime.fromMillis(0)));
+            entries.add(SourceFile.ofEmptyDirectory(directory, prefix));
         }
     }
 
@@ -156,8 +195,7 @@ public final class LocalSource {
         if (!Files.isReadable(path)) {
             throw new AccessDeniedException(path.toString());
         }
-        entries.add(new SourceFile(
-                path, relativePath, attributes.size(), attributes.lastModifiedTime(), SourceFile.readChangeTime(path)));
+        entries.add(SourceFile.fromAttributes(path, relativePath, attributes));
     }
 
     private byte[] encodeListing() {

@@ -36,6 +36,7 @@ final class ResumeFile {
     }
 
     void delete() throws IOException {
+        PrivateFiles.deleteTemporaryFiles(path);
         if (Files.exists(path)) {
             Files.delete(path);
         }

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.security.DigestInputStream;
 import org.zinder.zircon.core.collection.ContentHash;
@@ -15,15 +16,49 @@ import org.zinder.zircon.node.files.FileErrors;
  * A local file as a scan found it, or an empty directory, whose {@code relativePath} ends in a slash. Reading fails if
  * it has changed since. A write through a memory mapping need not change a timestamp, so a file is hashed first and
  * verified when it is sent: two equal reads prove that it had this content between them.
+ *
+ * @param identity tells apart two files that had this path, size and timestamps, since renaming a directory changes no
+ *     timestamp of its files. FAT and some FUSE file systems renumber an unchanged file, so a difference proves no change.
  */
-public record SourceFile(Path path, String relativePath, long sizeBytes, FileTime modifiedTime, FileTime changeTime) {
+public record SourceFile(
+        Path path, String relativePath, long sizeBytes, FileTime modifiedTime, FileTime changeTime, String identity) {
+    static SourceFile fromAttributes(Path path, String relativePath, BasicFileAttributes attributes)
+            throws IOException {
+        return new SourceFile(
+                path,
+                relativePath,
+                attributes.size(),
+                attributes.lastModifiedTime(),
+                readChangeTime(path),
+                formatIdentity(attributes));
+    }
+
+    static SourceFile ofEmptyDirectory(Path path, String relativePath) {
+        return new SourceFile(path, relativePath, 0, FileTime.fromMillis(0), FileTime.fromMillis(0), "");
+    }
+
     public boolean isEmptyDirectory() {
         return relativePath.endsWith("/");
     }
 
     public ContentHash computeHash() throws IOException {
+        return copyAndHash(OutputStream.nullOutputStream());
+    }
+
+    /** Whether {@link #path} still leads to the file that the scan found. */
+    public boolean hasSameIdentity() throws IOException {
+        return formatIdentity(Files.readAttributes(path, BasicFileAttributes.class))
+                .equals(identity);
+    }
+
+    /** Fails unless the file still has {@code hash}. It is read only if its identity differs. */
+    public void requireContent(ContentHash hash) throws IOException {
+        requireUnchanged(hasSameIdentity() || computeHash().equals(hash));
+    }
+
+    ContentHash copyAndHash(OutputStream output) throws IOException {
         try (DigestInputStream content = openContent()) {
-            long readBytes = FileErrors.callWithPath(path, () -> content.transferTo(OutputStream.nullOutputStream()));
+            long readBytes = FileErrors.callWithPath(path, () -> content.transferTo(output));
             requireUnchanged(readBytes == sizeBytes);
             return new ContentHash(content.getMessageDigest().digest());
         }
@@ -39,7 +74,7 @@ public record SourceFile(Path path, String relativePath, long sizeBytes, FileTim
         if (!hasExpectedContent
                 || !Files.getLastModifiedTime(path).equals(modifiedTime)
                 || !readChangeTime(path).equals(changeTime)) {
-            throw new IOException(path + ": changed during the upload");
+            throw new SourceChangedException(this);
         }
     }
 
@@ -47,6 +82,11 @@ public record SourceFile(Path path, String relativePath, long sizeBytes, FileTim
     static FileTime readChangeTime(Path path) throws IOException {
         boolean isUnix = path.getFileSystem().supportedFileAttributeViews().contains("unix");
         return (FileTime) Files.getAttribute(path, isUnix ? "unix:ctime" : "lastModifiedTime");
+    }
+
+    /** The device and inode number, which Windows does not expose, and the creation time. */
+    private static String formatIdentity(BasicFileAttributes attributes) {
+        return attributes.fileKey() + " " + attributes.creationTime();
     }
 
     /** Omits the paths, so that no log line can contain a name. */

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.client;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -7,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +27,7 @@ public final class SourceFilter {
         SPECIAL_FILE
     }
 
-    private record Exclusion(String pattern, PathMatcher matcher) {}
+    private record Exclusion(String pattern, String glob, PathMatcher matcher) {}
 
     private final boolean includesHidden;
     private final List<Exclusion> exclusions;
@@ -37,12 +39,35 @@ public final class SourceFilter {
      */
     public SourceFilter(boolean includesHidden, List<String> excludePatterns) {
         this.includesHidden = includesHidden;
-        exclusions = excludePatterns.stream().map(SourceFilter::parseExclusion).toList();
+        exclusions = new ArrayList<>(excludePatterns.stream()
+                .map(pattern -> parseExclusion(pattern, toGlob(pattern)))
+                .toList());
         unmatchedPatterns = new LinkedHashSet<>(excludePatterns);
     }
 
     public List<String> getUnmatchedPatterns() {
         return List.copyOf(unmatchedPatterns);
+    }
+
+    /**
+     * Makes each pattern that starts with the directory's own path also match by its remainder. That prefix is compared
+     * literally, so no wildcard can match the directory's name or those above it.
+     */
+    void setRoot(Path givenPath, Path realPath) {
+        List<String> prefixes = Stream.of(
+                        givenPath,
+                        givenPath.normalize(),
+                        givenPath.toAbsolutePath().normalize(),
+                        realPath)
+                .map(path -> toGlob(path.toString().replace(File.separatorChar, '/')) + "/")
+                .distinct()
+                .toList();
+        for (Exclusion exclusion : List.copyOf(exclusions)) {
+            prefixes.stream()
+                    .filter(exclusion.glob()::startsWith)
+                    .forEach(prefix -> exclusions.add(
+                            parseExclusion(exclusion.pattern(), exclusion.glob().substring(prefix.length() - 1))));
+        }
     }
 
     /** {@code path} starts with the published directory as the user wrote it. */
@@ -64,7 +89,7 @@ public final class SourceFilter {
         boolean isExcluded = false;
         for (Exclusion exclusion : exclusions) {
             if ((isDirectory || !exclusion.pattern().endsWith("/"))
-                    && listSpellings(path, relativePath).anyMatch(exclusion.matcher()::matches)) {
+                    && listSpellings(path, relativePath, exclusion.glob()).anyMatch(exclusion.matcher()::matches)) {
                 unmatchedPatterns.remove(exclusion.pattern());
                 isExcluded = true;
             }
@@ -72,25 +97,25 @@ public final class SourceFilter {
         return isExcluded;
     }
 
-    private static Stream<Path> listSpellings(Path path, String relativePath) {
-        return Stream.of(
-                        String.valueOf(path.getFileName()),
-                        relativePath,
-                        "/" + relativePath,
-                        path.normalize().toString(),
-                        path.toAbsolutePath().normalize().toString())
+    /** A leading {@code *} stands for a name, and must not match the empty text before the root's slash. */
+    private static Stream<Path> listSpellings(Path path, String relativePath, String glob) {
+        boolean startsWithName = glob.startsWith("*") && !glob.startsWith("**");
+        return Stream.of(String.valueOf(path.getFileName()), relativePath, (startsWithName ? "" : "/") + relativePath)
                 .map(text -> Path.of(Normalizer.normalize(text, Normalizer.Form.NFC)));
     }
 
+    private static String toGlob(String pattern) {
+        return Normalizer.normalize(pattern, Normalizer.Form.NFC).replaceAll("^\\./|/$", "");
+    }
+
     /** A pattern also matches literally, because names such as {@code notes [draft].txt} are common. */
-    private static Exclusion parseExclusion(String pattern) {
-        String glob = Normalizer.normalize(pattern, Normalizer.Form.NFC).replaceAll("^\\./|/$", "");
+    private static Exclusion parseExclusion(String pattern, String glob) {
         if (glob.isEmpty()) {
             throw new IllegalArgumentException("the exclude pattern '" + pattern + "' names no file");
         }
         try {
             PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob);
-            return new Exclusion(pattern, path -> path.toString().equals(glob) || matcher.matches(path));
+            return new Exclusion(pattern, glob, path -> path.toString().equals(glob) || matcher.matches(path));
         } catch (PatternSyntaxException e) {
             throw new IllegalArgumentException(
                     "the exclude pattern '" + pattern + "' is not a valid glob: " + e.getDescription(), e);

@@ -35,6 +35,7 @@ public final class SourceStream extends BlockInputStream {
                 return null;
             }
             currentFile = remainingFiles.next();
+            currentFile.file().requireContent(currentFile.hash());
             content = currentFile.file().openContent();
             offset = 0;
         }
@@ -48,6 +49,9 @@ public final class SourceStream extends BlockInputStream {
                             .hash()
                             .equals(new ContentHash(content.getMessageDigest().digest())));
             currentFile = null;
+        } else {
+            // A changed block must not be sent under the key of the unchanged content.
+            file.requireUnchanged(true);
         }
         return ByteBuffer.wrap(buffer, 0, count);
     }

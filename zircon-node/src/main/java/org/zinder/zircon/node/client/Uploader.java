@@ -32,7 +32,7 @@ public final class Uploader {
     public FileLink upload(Metadata metadata, InputStream content) throws IOException {
         try (UploadMonitor monitor = new UploadMonitor(
                 client, progress -> listener.onProgress(progress.savedBytes(), ProgressListener.UNKNOWN_TOTAL))) {
-            return client.publish(metadata, monitor.limitToUpload(content), monitor.getUploadId(), null);
+            return client.publish(metadata, monitor.limitToUpload(content), monitor.getUploadId(), null, null);
         }
     }
 
@@ -51,8 +51,11 @@ public final class Uploader {
                 resumeFile.deleteIfPossible();
                 return link;
             } catch (TransferException e) {
-                if (e.getReason() == TransferException.Reason.CONTENT_CHANGED && attempt.initialToken != null) {
+                if (e.getReason() == TransferException.Reason.CONTENT_CHANGED) {
                     resumeFile.delete();
+                    if (attempt.initialToken == null) {
+                        throw e;
+                    }
                 } else if (e.getReason() != TransferException.Reason.RETRY_LATER || !attempt.advanced) {
                     throw e;
                 }
@@ -85,7 +88,15 @@ public final class Uploader {
             try (InputStream content = source.opener().openContent();
                     UploadMonitor monitor = new UploadMonitor(client, this::recordProgress)) {
                 return client.publish(
-                        source.metadata(), monitor.limitToUpload(content), monitor.getUploadId(), initialToken);
+                        source.metadata(),
+                        monitor.limitToUpload(content),
+                        monitor.getUploadId(),
+                        source.contentHash(),
+                        initialToken);
+            } catch (SourceChangedException e) {
+                // Some of the changed bytes may have been sent under this key, so it must not serve a restored file.
+                resumeFile.delete();
+                throw e;
             } catch (IllegalArgumentException e) {
                 // The node refused the request, perhaps for a damaged token, which must not block the next upload.
                 resumeFile.delete();

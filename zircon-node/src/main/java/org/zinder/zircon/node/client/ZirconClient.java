@@ -9,11 +9,13 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -98,18 +100,25 @@ public final class ZirconClient {
 
     /** Reads {@code content} to its end, and returns the link once it is saved. The node derives the media type. */
     public FileLink publish(Metadata metadata, InputStream content) throws IOException {
-        return publish(metadata, content, null, null);
+        return publish(metadata, content, null, null, null);
     }
 
-    /** See {@link org.zinder.zircon.node.transfer.FileService#publish(Metadata, InputStream, String, String)}. */
+    /** See {@link org.zinder.zircon.node.transfer.FileService#publish(Metadata, InputStream, String, ContentHash, String)}. */
     public FileLink publish(
-            Metadata metadata, InputStream content, @Nullable String uploadId, @Nullable String resumeToken)
+            Metadata metadata,
+            InputStream content,
+            @Nullable String uploadId,
+            @Nullable ContentHash contentHash,
+            @Nullable String resumeToken)
             throws IOException {
         ApiRequest request = new ApiRequest(
                 endpoint,
                 "POST",
                 "/v1/files?name=" + encodeComponent(metadata.name())
                         + (metadata.kind() == ContentKind.DIRECTORY ? "&kind=directory" : "")
+                        + (contentHash == null
+                                ? ""
+                                : "&sha256=" + HexFormat.of().formatHex(contentHash.toBytes()))
                         + (uploadId == null ? "" : "&upload=" + encodeComponent(uploadId)));
         if (resumeToken != null) {
             request.setHeader("Zircon-Resume-Token", resumeToken);

@@ -6,18 +6,20 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.node.client.LocalFiles;
 import org.zinder.zircon.node.client.SourceFile;
 import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
-/** The hashes of one source's files by path, size and timestamps, so that an edition reads only the files that changed. */
+/** The hashes of one source's files by path, identity, size and timestamps, so that an edition reads only the files that changed. */
 final class HashCache {
     /**
      * A younger file is not cached, because it can change again under the same timestamps: within one tick of the file
@@ -54,21 +56,20 @@ final class HashCache {
         if (file.changeTime().toInstant().isAfter(maxChangeTime)) {
             return file.computeHash();
         }
-        RecordCipher cipher = new RecordCipher(
-                (file.path() + "\0" + file.sizeBytes() + "\0" + file.modifiedTime() + file.changeTime())
-                        .getBytes(UTF_8));
+        RecordCipher cipher = createCipher(file);
         long recordId = cipher.getRecordId();
         byte[] ciphertext = storedRecords.get(recordId);
         byte[] hash =
                 ciphertext == null ? null : cipher.decryptValue(ciphertext).orElse(null);
         if (hash == null) {
+            boolean wasScannedFile = file.hasSameIdentity();
             hash = file.computeHash().toBytes();
+            if (!wasScannedFile || !file.hasSameIdentity()) {
+                return new ContentHash(hash);
+            }
             ciphertext = cipher.encryptValue(hash);
         }
-        usedRecords.writeBytes(ByteBuffer.allocate(RECORD_BYTES)
-                .putLong(recordId)
-                .put(ciphertext)
-                .array());
+        appendRecord(recordId, Objects.requireNonNull(ciphertext));
         return new ContentHash(hash);
     }
 
@@ -76,7 +77,38 @@ final class HashCache {
     void saveUsedRecords() throws IOException {
         if (usedRecords.size() > 0 || !storedRecords.isEmpty()) {
             PrivateFiles.createDirectories(stateDirectory);
-            PrivateFiles.replace(path, usedRecords.toByteArray());
+            PrivateFiles.deleteTemporaryFiles(path);
+            try {
+                PrivateFiles.replace(path, usedRecords.toByteArray());
+            } catch (NoSuchFileException ignored) {
+                // Another process has deleted the temporary file, and saves its own records of this source.
+            }
         }
+    }
+
+    /** Saves the cache without the record of {@code file}, whose content has turned out to differ from its hash. */
+    void discardRecord(SourceFile file) throws IOException {
+        long discardedId = createCipher(file).getRecordId();
+        if (storedRecords.containsKey(discardedId)) {
+            storedRecords.forEach((recordId, ciphertext) -> {
+                if (recordId != discardedId) {
+                    appendRecord(recordId, ciphertext);
+                }
+            });
+            saveUsedRecords();
+        }
+    }
+
+    private void appendRecord(long recordId, byte[] ciphertext) {
+        usedRecords.writeBytes(ByteBuffer.allocate(RECORD_BYTES)
+                .putLong(recordId)
+                .put(ciphertext)
+                .array());
+    }
+
+    private static RecordCipher createCipher(SourceFile file) {
+        return new RecordCipher((file.path() + "\0" + file.identity() + "\0" + file.sizeBytes() + "\0"
+                        + file.modifiedTime() + file.changeTime())
+                .getBytes(UTF_8));
     }
 }

@@ -1,6 +1,8 @@
 package org.zinder.zircon.node.collection;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletionService;
@@ -12,6 +14,7 @@ import java.util.function.Consumer;
 import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.client.ProgressListener;
 import org.zinder.zircon.node.client.UploadSource;
 import org.zinder.zircon.node.client.Uploader;
@@ -57,8 +60,7 @@ final class PackUploader implements AutoCloseable {
         awaitRunningCount(MAX_CONCURRENT_UPLOAD_COUNT - 1);
         runningCount++;
         submittedBytes.addAndGet(sizeBytes);
-        UploadSource source = new UploadSource(Metadata.ofFile(""), sizeBytes, PackJournal.encodeIds(members), opener);
-        var _ = uploads.submit(() -> uploadPack(members, source, onSaved));
+        var _ = uploads.submit(() -> uploadPack(members, sizeBytes, opener, onSaved));
     }
 
     void awaitAllSaved() throws IOException {
@@ -82,7 +84,8 @@ final class PackUploader implements AutoCloseable {
         }
     }
 
-    private FileLink uploadPack(List<ContentHash> members, UploadSource source, Consumer<FileLink> onSaved)
+    private FileLink uploadPack(
+            List<ContentHash> members, long sizeBytes, UploadSource.Opener opener, Consumer<FileLink> onSaved)
             throws IOException {
         AtomicLong reportedBytes = new AtomicLong();
         ProgressListener packListener =
@@ -90,12 +93,30 @@ final class PackUploader implements AutoCloseable {
         FileLink link = journal.findLink(members).orElse(null);
         if (link == null) {
             journal.recordStart(members);
-            link = new Uploader(client, stateDirectory, packListener).upload(source);
+            link = new Uploader(client, stateDirectory, packListener).upload(createSource(members, sizeBytes, opener));
             journal.recordLink(members, link);
         }
-        packListener.onProgress(source.sizeBytes(), source.sizeBytes());
+        packListener.onProgress(sizeBytes, sizeBytes);
         onSaved.accept(link);
         return link;
+    }
+
+    /** A pack with several members has at most {@link #MAX_PACK_BYTES}, and is buffered to compute its own hash. */
+    private static UploadSource createSource(List<ContentHash> members, long sizeBytes, UploadSource.Opener opener)
+            throws IOException {
+        String resumeId = PackJournal.encodeIds(members);
+        if (members.size() == 1) {
+            return new UploadSource(Metadata.ofFile(""), sizeBytes, members.getFirst(), resumeId, opener);
+        }
+        try (InputStream content = opener.openContent()) {
+            byte[] bytes = content.readAllBytes();
+            return new UploadSource(
+                    Metadata.ofFile(""),
+                    sizeBytes,
+                    new ContentHash(Sha256.computeDigest(bytes)),
+                    resumeId,
+                    () -> new ByteArrayInputStream(bytes));
+        }
     }
 
     private synchronized void addSavedBytes(long byteCount) {

@@ -3,9 +3,12 @@ package org.zinder.zircon.node.http;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -41,7 +44,11 @@ final class FileEndpoints {
             default -> throw Problem.badRequest("kind must be file or directory");
         };
         FileLink link = files.publish(
-                metadata, exchange.getBody(), query.getParameter("upload"), exchange.getHeader("zircon-resume-token"));
+                metadata,
+                exchange.getBody(),
+                query.getParameter("upload"),
+                parseContentHash(query.getParameter("sha256")),
+                exchange.getHeader("zircon-resume-token"));
         exchange.sendJson(HttpResponseStatus.CREATED, new LinkResponse(link.toUri()));
     }
 
@@ -91,5 +98,12 @@ final class FileEndpoints {
             lines.writeLine(Map.of("summary", summary));
             lines.flush();
         }
+    }
+
+    private static @Nullable ContentHash parseContentHash(@Nullable String text) {
+        if (text != null && !text.matches("\\p{XDigit}{64}")) {
+            throw Problem.badRequest("sha256 must have 64 hexadecimal digits");
+        }
+        return text == null ? null : new ContentHash(HexFormat.of().parseHex(text));
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Set;
 import org.zinder.zircon.node.files.FileErrors;
@@ -47,7 +49,7 @@ public final class PrivateFiles {
     public static void replace(Path file, byte[] contents) throws IOException {
         Path target = SmallFiles.isPresent(file) ? file.toRealPath() : file.toAbsolutePath();
         Path directory = Objects.requireNonNull(target.getParent());
-        Path temporary = createTemporaryFile(directory);
+        Path temporary = createTemporaryFile(directory, getTemporaryPrefix(target));
         try {
             try (FileChannel channel = openForWriting(temporary)) {
                 ByteBuffer buffer = ByteBuffer.wrap(contents);
@@ -63,6 +65,25 @@ public final class PrivateFiles {
         syncDirectory(directory);
     }
 
+    /** Deletes the copies that a process left when it was killed in {@link #replace} of {@code file}. */
+    public static void deleteTemporaryFiles(Path file) throws IOException {
+        Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        if (Files.isDirectory(directory)) {
+            try (DirectoryStream<Path> temporaries =
+                    Files.newDirectoryStream(directory, getTemporaryPrefix(file) + "*.tmp")) {
+                for (Path temporary : temporaries) {
+                    Files.deleteIfExists(temporary);
+                }
+            }
+        }
+    }
+
+    /** Has a hash of the name, because the name itself may already have the maximum length. */
+    public static String getTemporaryPrefix(Path file) {
+        return "."
+                + HexFormat.of().toHexDigits(String.valueOf(file.getFileName()).hashCode()) + "-";
+    }
+
     /** Makes the creation, renaming and deletion of files in {@code directory} durable. */
     public static void syncDirectory(Path directory) throws IOException {
         // Windows cannot open a directory as a channel.
@@ -74,9 +95,9 @@ public final class PrivateFiles {
     }
 
     /** Errors name {@code directory}, since the user has never seen the temporary name. */
-    private static Path createTemporaryFile(Path directory) throws IOException {
+    private static Path createTemporaryFile(Path directory, String prefix) throws IOException {
         try {
-            return Files.createTempFile(directory, ".", ".tmp", getAttributes(directory, "rw-------"));
+            return Files.createTempFile(directory, prefix, ".tmp", getAttributes(directory, "rw-------"));
         } catch (AccessDeniedException e) {
             throw new AccessDeniedException(directory.toString(), null, "the directory is not writable");
         } catch (NoSuchFileException e) {

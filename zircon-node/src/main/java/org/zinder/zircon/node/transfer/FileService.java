@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLayout;
@@ -54,7 +55,7 @@ public final class FileService {
 
     /** Reads {@code content} to its end, and returns the link once every chunk is saved. */
     public FileLink publish(Metadata metadata, InputStream content) throws IOException {
-        return publish(metadata, content, null, null);
+        return publish(metadata, content, null, null, null);
     }
 
     /**
@@ -62,10 +63,15 @@ public final class FileService {
      *
      * @param content the complete content, also when resuming; for a directory its packed form
      * @param uploadId a name for {@link #getUploadProgress}, chosen by the caller
-     * @param resumeToken from the progress of an interrupted upload of the same content
+     * @param contentHash the SHA-256 of {@code content}, without which an upload can neither resume nor be resumed
+     * @param resumeToken from the progress of an interrupted upload of the same content and metadata
      */
     public FileLink publish(
-            Metadata metadata, InputStream content, @Nullable String uploadId, @Nullable String resumeToken)
+            Metadata metadata,
+            InputStream content,
+            @Nullable String uploadId,
+            @Nullable ContentHash contentHash,
+            @Nullable String resumeToken)
             throws IOException {
         if (!network.canInsert()) {
             throw TransferException.createNotPublisher();
@@ -73,9 +79,10 @@ public final class FileService {
         Upload upload = new Upload(
                 network,
                 budget,
-                resumeToken == null
-                        ? Checkpoint.createInitial(FileKey.generate(random))
-                        : Checkpoint.parseToken(resumeToken));
+                resumeToken == null || resumeToken.isEmpty()
+                        ? Checkpoint.createInitial(FileKey.generate(random), metadata, contentHash)
+                        : Checkpoint.parseToken(resumeToken, metadata, contentHash),
+                contentHash);
         if (uploadId != null && uploads.putIfAbsent(uploadId, upload) != null) {
             throw new IllegalArgumentException("a running upload already has this uploadId");
         }

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.DigestInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -11,11 +12,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.client.InsertResult;
+import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.FileEncoder;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.core.transfer.FileWriter;
 import org.zinder.zircon.core.transfer.ReadAheadBudget;
 
@@ -26,6 +29,7 @@ final class Upload {
     private final ChunkNetwork network;
     private final ReadAheadBudget budget;
     private final Checkpoint resumeCheckpoint;
+    private final @Nullable ContentHash contentHash;
     /** One element for each chunk past the saved prefix. */
     private final Queue<SavedPrefix> pendingPrefixes = new ConcurrentLinkedQueue<>();
 
@@ -37,22 +41,31 @@ final class Upload {
     private @Nullable FileWriter writer;
 
     /** The chunks that {@code resumeCheckpoint} covers are encoded again for their keys, but not inserted. */
-    Upload(ChunkNetwork network, ReadAheadBudget budget, Checkpoint resumeCheckpoint) {
+    Upload(
+            ChunkNetwork network,
+            ReadAheadBudget budget,
+            Checkpoint resumeCheckpoint,
+            @Nullable ContentHash contentHash) {
+        this.contentHash = contentHash;
         this.network = network;
         this.budget = budget;
         this.resumeCheckpoint = resumeCheckpoint;
-        encodedCheckpoint = Checkpoint.createInitial(resumeCheckpoint.fileKey());
+        encodedCheckpoint = resumeCheckpoint.rewindToStart();
         savedPrefix = new SavedPrefix(0, resumeCheckpoint);
     }
 
     /** May be called from any thread. */
     UploadProgress getProgress() {
         SavedPrefix prefix = savedPrefix;
-        return new UploadProgress(prefix.sizeBytes(), prefix.checkpoint().toToken());
+        return new UploadProgress(
+                prefix.sizeBytes(),
+                contentHash == null ? "" : prefix.checkpoint().toToken());
     }
 
     /** Returns the link once all chunks are saved. */
-    FileLink publish(Metadata metadata, InputStream content) throws IOException {
+    FileLink publish(Metadata metadata, InputStream body) throws IOException {
+        DigestInputStream content = new DigestInputStream(body, Sha256.createDigest());
+        content.on(contentHash != null);
         try (ChunkNetwork.Session session = network.openSession()) {
             FileEncoder encoder = new FileEncoder(resumeCheckpoint.fileKey());
             byte[] block = content.readNBytes(ChunkCipher.BLOCK_BYTES);
@@ -63,6 +76,13 @@ final class Upload {
                 block = content.readNBytes(ChunkCipher.BLOCK_BYTES);
             }
             encodedBytes += block.length;
+            if (contentHash != null
+                    && !contentHash.equals(
+                            new ContentHash(content.getMessageDigest().digest()))) {
+                throw new TransferException(
+                        TransferException.Reason.CONTENT_CHANGED,
+                        "the content does not have the given sha256; discard the resume token");
+            }
             FileEncoder.Ending ending = encoder.finish(block, metadata);
             List<Chunk> chunks = selectUnsaved(ending.chunks());
             requireUnchanged(encodedCheckpoint.chunkCount() >= resumeCheckpoint.chunkCount());

@@ -52,4 +52,27 @@ class SourceFilterTest extends ClientFixture {
                 .isThrownBy(() -> new SourceFilter(false, List.of(pattern)))
                 .withMessageContaining("pattern '" + pattern + "'");
     }
+
+    @ParameterizedTest
+    @CsvSource({"**/backup/**, backup/old.txt", "*/*.pdf, books/book.pdf", "**/archive/*, ''", "ROOT/*.pdf, report.pdf"
+    })
+    void wildcardMatchesOnlyInsideTheDirectory(String pattern, String expectedPath) throws IOException {
+        createFiles("backup/archive/backup/old.txt", "backup/archive/books/book.pdf", "backup/archive/report.pdf");
+        Path root = input.resolve("backup/archive");
+        SourceFilter filter = new SourceFilter(false, List.of(pattern.replace("ROOT", root.toString())));
+
+        assertThat(new LocalSource(root, null, filter).getSkippedPaths().keySet())
+                .containsExactlyElementsOf(expectedPath.isEmpty() ? List.of() : List.of(root.resolve(expectedPath)));
+    }
+
+    @Test
+    void parentOfASymbolicLinkIsPublishedUnderItsOwnName() throws IOException {
+        createFiles("private/child/a.txt", "public/b.txt");
+        Path link = Files.createSymbolicLink(input.resolve("public/link"), input.resolve("private/child"));
+
+        assertThat(new LocalSource(link.resolve(".."), null).getMetadata().name())
+                .isEqualTo("private");
+        assertThat(new LocalSource(link.resolve("."), null).getMetadata().name())
+                .isEqualTo("link");
+    }
 }

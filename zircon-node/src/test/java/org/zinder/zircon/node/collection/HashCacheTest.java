@@ -1,10 +1,13 @@
 package org.zinder.zircon.node.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -48,6 +51,47 @@ class HashCacheTest {
         assertThat(getHash(scanFile(), LATER))
                 .isEqualTo(scanFile().computeHash())
                 .isNotEqualTo(hash);
+    }
+
+    /** Renaming a directory changes no timestamp of its files, so only the identity tells the two apart. */
+    @Test
+    void otherFileWithTheSamePathSizeAndTimestampsIsReadAgain() throws IOException {
+        SourceFile first = scanFile();
+        getHash(first, LATER);
+        Files.move(Files.writeString(state.resolve("other"), "other"), path, StandardCopyOption.REPLACE_EXISTING);
+        SourceFile replaced = new SourceFile(
+                path,
+                "a.txt",
+                first.sizeBytes(),
+                first.modifiedTime(),
+                first.changeTime(),
+                scanFile().identity());
+        Files.delete(path);
+
+        assertThatThrownBy(() -> getHash(replaced, LATER)).isInstanceOf(NoSuchFileException.class);
+    }
+
+    @Test
+    void renumberedFileIsJudgedByItsContentAndNotCached() throws IOException {
+        SourceFile file = scanFile();
+        SourceFile renumbered =
+                new SourceFile(path, "a.txt", file.sizeBytes(), file.modifiedTime(), file.changeTime(), "other");
+
+        renumbered.requireContent(getHash(renumbered, LATER));
+
+        assertThat(state).isEmptyDirectory();
+        assertThatThrownBy(() -> renumbered.requireContent(new ContentHash(new byte[ContentHash.SIZE_BYTES])))
+                .hasMessageContaining("changed");
+    }
+
+    @Test
+    void discardedRecordIsNotUsedAgain() throws IOException {
+        SourceFile file = scanFile();
+        getHash(file, LATER);
+        new HashCache(state, input, LATER).discardRecord(file);
+        Files.delete(path);
+
+        assertThatThrownBy(() -> getHash(file, LATER)).isInstanceOf(NoSuchFileException.class);
     }
 
     @Test

@@ -13,10 +13,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Sha256;
 
 /** Each fixture is the same directory in one format version: a link, the root, two data chunks and their parity. */
 class FileFixtureTest {
@@ -56,9 +58,11 @@ class FileFixtureTest {
             network.addChunk(Chunk.of(readFixture(2, name + ".chunk")));
         }
         FileLink link = FileLink.parse(new String(readFixture(2, "link.txt"), UTF_8));
-        InputStream content = new ByteArrayInputStream(readContent(service, link));
-        String token = Checkpoint.createInitial(link.fileKey()).toToken();
-        assertThat(service.publish(Metadata.ofDirectory("archive"), content, null, token))
+        byte[] content = readContent(service, link);
+        Metadata metadata = Metadata.ofDirectory("archive");
+        ContentHash hash = new ContentHash(Sha256.computeDigest(content));
+        String token = Checkpoint.createInitial(link.fileKey(), metadata, hash).toToken();
+        assertThat(service.publish(metadata, new ByteArrayInputStream(content), null, hash, token))
                 .isEqualTo(link);
     }
 

@@ -16,8 +16,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
 
 class UploadTest {
@@ -36,10 +38,43 @@ class UploadTest {
     }
 
     @Test
-    void changeAfterTheSavedPrefixIsPublished() throws IOException {
+    void tokenIsRefusedForAChangeAfterTheSavedPrefix() {
         String token = interruptUpload();
         content[content.length - 1]++;
-        assertThat(readContent(service, resumeUpload(token))).isEqualTo(content);
+        int insertCount = network.getInsertedKeys().size();
+        assertFailure(Reason.CONTENT_CHANGED, () -> resumeUpload(token));
+        assertThat(network.getInsertedKeys()).hasSize(insertCount);
+    }
+
+    @Test
+    void tokenIsRefusedWithAnotherNameOrWithoutAHash() {
+        String token = interruptUpload();
+        assertFailure(
+                Reason.CONTENT_CHANGED,
+                () -> service.publish(
+                        Metadata.ofFile("b.pdf"), new ByteArrayInputStream(content), null, computeHash(), token));
+        assertFailure(
+                Reason.CONTENT_CHANGED,
+                () -> service.publish(METADATA, new ByteArrayInputStream(content), null, null, token));
+    }
+
+    @Test
+    void contentThatLacksItsStatedHashGetsNoLink() {
+        ContentHash hash = computeHash();
+        String token = interruptUpload();
+        content[content.length - 1]++;
+        assertFailure(
+                Reason.CONTENT_CHANGED,
+                () -> service.publish(METADATA, new ByteArrayInputStream(content), null, hash, token));
+    }
+
+    @Test
+    void uploadWithoutAHashStartsOver() throws IOException {
+        String token = interruptUpload(null);
+        assertThat(token).isEmpty();
+        FileLink link = service.publish(METADATA, new ByteArrayInputStream(content), null, null, token);
+        assertThat(readContent(service, link)).isEqualTo(content);
+        assertThat(network.getInsertedKeys()).doesNotHaveDuplicates().hasSize(SAVED_BLOCK_COUNT + 214 + 40 + 2);
     }
 
     @Test
@@ -47,7 +82,7 @@ class UploadTest {
         String token = interruptUpload();
         assertFailure(
                 Reason.CONTENT_CHANGED,
-                () -> service.publish(METADATA, new ByteArrayInputStream(content, 0, 10), null, token));
+                () -> service.publish(METADATA, new ByteArrayInputStream(content, 0, 10), null, computeHash(), token));
         content[5]++;
         assertFailure(Reason.CONTENT_CHANGED, () -> resumeUpload(token));
     }
@@ -63,10 +98,18 @@ class UploadTest {
     }
 
     private FileLink resumeUpload(String token) throws IOException {
-        return service.publish(METADATA, new ByteArrayInputStream(content), null, token);
+        return service.publish(METADATA, new ByteArrayInputStream(content), null, computeHash(), token);
+    }
+
+    private ContentHash computeHash() {
+        return new ContentHash(Sha256.computeDigest(content));
     }
 
     private String interruptUpload() {
+        return interruptUpload(computeHash());
+    }
+
+    private String interruptUpload(ContentHash contentHash) {
         List<String> tokens = new ArrayList<>();
         InputStream failure = new BlockInputStream() {
             @Override
@@ -76,7 +119,8 @@ class UploadTest {
             }
         };
         InputStream prefix = new ByteArrayInputStream(content, 0, SAVED_BLOCK_COUNT * BLOCK_BYTES);
-        assertThatThrownBy(() -> service.publish(METADATA, new SequenceInputStream(prefix, failure), "id", null))
+        assertThatThrownBy(() ->
+                        service.publish(METADATA, new SequenceInputStream(prefix, failure), "id", contentHash, null))
                 .hasMessage("interrupted");
         assertThat(service.getUploadProgress("id")).isEmpty();
         return tokens.getFirst();

@@ -1,0 +1,15 @@
+# A resumed upload reused its file key for changed content
+
+- **Found by:** two independent tests, of privacy and of the whole system.
+- **Symptom:** A publisher interrupted `put`, redacted a passage and repeated the command. The link decrypted over 100 chunks
+  of the first attempt in a volunteer's store.
+- **Cause:** The resume token covered only the prefix that was saved in order, but up to 4,096 later chunks may have been
+  sent under its key.
+- **Fix:** An upload states the SHA-256 of its body. The token binds the key to that hash and the metadata, and the node
+  verifies the hash before it sends the root. Without a hash there is no token. `put` checks a file's timestamps after each
+  read, and deletes the token when it finds a change. A token that lists all sent chunks was rejected: the node cannot know
+  which token a client has stored. One case remains: a write through a memory mapping that changes no timestamp, a kill
+  before the end of that file, and a byte-exact restoration.
+- **Cost:** Any change starts the upload over. Client and node compute one more SHA-256, and a pack of several files is
+  buffered (16 MiB). An HTTP client must send `sha256` to resume.
+- **Test:** `UploadResumeTest`, `UploadTest`.
