@@ -17,20 +17,21 @@ import org.zinder.zircon.node.identity.PrivateFiles;
 
 /** A data directory that this process owns until {@link #close}. */
 public final class LockedDataDirectory implements Closeable {
-    private static final String FORMAT_VERSION = "1";
-
     private final DataDirectory layout;
     private final DirectoryLock lock;
     private final Invite invite;
     private final String apiToken;
     private final ApiUrlFile apiUrlFile;
+    private final FormatVersionFile versionFile;
 
     private LockedDataDirectory(DataDirectory layout, DirectoryLock lock, Invite invite) throws IOException {
         this.layout = layout;
         this.lock = lock;
         this.invite = invite;
         this.apiUrlFile = new ApiUrlFile(layout.getApiUrlFile());
-        checkFormatVersion();
+        this.versionFile = new FormatVersionFile(layout);
+        layout.checkInvite(invite);
+        versionFile.writeCurrentVersion();
         storeInvite();
         this.apiToken = loadOrCreateToken();
     }
@@ -73,6 +74,11 @@ public final class LockedDataDirectory implements Closeable {
         return apiToken;
     }
 
+    /** Repeats the write of {@code format-version}, if the file system has refused it so far. */
+    public void upgradeFormatVersion() {
+        versionFile.writeCurrentVersion();
+    }
+
     /** Makes {@link DataDirectory#findEndpoint} return the API at {@code address}. */
     public ApiEndpoint publishEndpoint(InetSocketAddress address) {
         ApiEndpoint endpoint = ApiEndpoint.create(address, apiToken);
@@ -97,25 +103,8 @@ public final class LockedDataDirectory implements Closeable {
         }
     }
 
-    private void checkFormatVersion() throws IOException {
-        if (!SmallFiles.isPresent(layout.getVersionFile())) {
-            writeLine(layout.getVersionFile(), FORMAT_VERSION);
-        }
-        String version =
-                SmallFiles.readIfPresent(layout.getVersionFile()).orElse("").strip();
-        if (!version.matches("[1-9]\\d{0,8}")) {
-            throw new ConfigException(layout.getVersionFile() + " is damaged: expected a version number; delete it,"
-                    + " unless a newer release has used this data directory");
-        }
-        if (!version.equals(FORMAT_VERSION)) {
-            throw new ConfigException("data directory " + layout.path() + " has format version '" + version
-                    + "', but this release reads version " + FORMAT_VERSION + "; upgrade zircon");
-        }
-    }
-
     /** A new copy of the same identity's invite may bring other seeds. An unchanged one needs no disk space. */
     private void storeInvite() throws IOException {
-        layout.checkInvite(invite);
         Path file = layout.getInviteFile();
         if (Files.notExists(file) || !Invite.read(file).toText().equals(invite.toText())) {
             invite.write(file);

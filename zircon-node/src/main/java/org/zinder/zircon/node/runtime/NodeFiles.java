@@ -2,6 +2,7 @@ package org.zinder.zircon.node.runtime;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -30,8 +31,11 @@ record NodeFiles(
             throws IOException {
         LockedDataDirectory directory =
                 resources.push(LockedDataDirectory.open(config.dataDirectory(), config.inviteFile()));
-        FileStateStore stateStore =
-                resources.push(new FileStateStore(directory.getLayout().getStateFile(), diskExecutor));
+        Path stateFile = directory.getLayout().getStateFile();
+        FileStateStore stateStore = resources.push(new FileStateStore(stateFile, diskExecutor, state -> {
+            directory.upgradeFormatVersion();
+            FileStateStore.writeState(stateFile, state);
+        }));
         return new NodeFiles(directory.getInvite(), stateStore, directory.getApiToken(), directory::publishEndpoint);
     }
 

@@ -73,9 +73,33 @@ class LockedDataDirectoryTest {
     @Test
     void refusesUnknownFormatVersion() throws IOException {
         LockedDataDirectory.open(path, inviteFile).close();
-        Files.writeString(path.resolve("format-version"), "2\n");
+        Files.writeString(path.resolve("format-version"), "3\n");
 
-        assertThatThrownBy(() -> LockedDataDirectory.open(path, null)).hasMessageContaining("format version '2'");
+        assertThatThrownBy(() -> LockedDataDirectory.open(path, null)).hasMessageContaining("format version '3'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1\n", "1", " 1\r\n"})
+    void upgradesVersionOneWithoutAllocatingAFile(String content) throws IOException {
+        LockedDataDirectory.open(path, inviteFile).close();
+        Path file = path.resolve("format-version");
+        assertThat(file).hasContent("2");
+        Path sameInode = Files.createLink(path.resolveSibling("link"), Files.writeString(file, content));
+
+        LockedDataDirectory.open(path, null).close();
+
+        assertThat(Files.readString(sameInode)).isEqualTo(content.replace('1', '2'));
+    }
+
+    @Test
+    void failedVersionWriteIsRepeated() throws IOException {
+        FormatVersionFile versionFile = new FormatVersionFile(new DataDirectory(path));
+        versionFile.writeCurrentVersion();
+        Files.createDirectory(path);
+
+        versionFile.writeCurrentVersion();
+
+        assertThat(path.resolve("format-version")).hasContent("2");
     }
 
     @Test
