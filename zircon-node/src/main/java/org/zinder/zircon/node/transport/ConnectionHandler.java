@@ -93,6 +93,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         connection.receiveMeter.chargeMessage();
+        connection.receiveMeter.addDeliveredBytes(frame.readableBytes());
         // Otherwise Netty holds further frames until the batch of reads ends, and probes get wrong arrival times.
         context.read();
         switch (DatagramFrame.decode(frame)) {

@@ -34,6 +34,11 @@ final class ReceiveMeter {
         deliveredBytes -= Math.min(0, deltaBytes);
     }
 
+    /** Counts a DATAGRAM frame, which QUIC never buffers behind a missing packet. */
+    void addDeliveredBytes(int sizeBytes) {
+        deliveredBytes += sizeBytes;
+    }
+
     long getPartialBytes() {
         return partialBytes;
     }

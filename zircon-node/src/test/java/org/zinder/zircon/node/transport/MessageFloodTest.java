@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,25 @@ import org.zinder.zircon.node.transport.TestNetwork.Node;
 class MessageFloodTest {
     private static final Message CHUNK = createFrame(1, 32_768);
     private static final TransportOptions LIMITED_UPLINK = TransportOptions.DEFAULTS.withUploadLimit(2_000_000);
+
+    @Test
+    void probesDoNotCountAsBufferedBytes() throws Exception {
+        try (TestNetwork network = new TestNetwork()) {
+            Node acceptor = network.startNode();
+            LinkEnd local = network.connect(network.startNode(), acceptor);
+            LinkEnd remote = take(acceptor.accepted());
+            for (int trainIndex = 0; trainIndex < 10; trainIndex++) {
+                network.run(
+                        () -> local.getConnection().sendFrames(Collections.nCopies(10, new DatagramFrame.Probe(1, 1))));
+                network.send(local, TrafficClass.CONTROL, List.of(createFrame(trainIndex, 10)));
+                take(remote.messages);
+            }
+
+            network.run(() -> acceptor.transport().releaseReceiveBuffers(Long.MAX_VALUE));
+
+            network.run(() -> assertThat(remote.getConnection().isOpen()).isTrue());
+        }
+    }
 
     @Test
     void floodIsThrottledInASmallHeapWhileAnotherLinkWorks() throws Exception {
@@ -96,10 +116,11 @@ class MessageFloodTest {
     void releaseOfReceiveBuffersClosesTheLinkThatWithholdsAPacket() throws Exception {
         try (TestNetwork network = new TestNetwork()) {
             AtomicBoolean isWithholding = new AtomicBoolean();
+            AtomicLong floodedId = new AtomicLong();
             BlockingQueue<Integer> arrivals = new LinkedBlockingQueue<>();
             AtomicInteger arrivalCount = new AtomicInteger();
             Node victim = network.startNode(new DatagramFilter(datagram -> {
-                if (!isWithholding.get()) {
+                if (!isWithholding.get() || ConnectionIds.readDestinationId(datagram) != floodedId.get()) {
                     return true;
                 }
                 int index = arrivalCount.getAndIncrement();
@@ -114,6 +135,7 @@ class MessageFloodTest {
             busyAtVictim.takeMessages(30);
 
             network.run(() -> {
+                floodedId.set(flooded.getConnection().getId());
                 isWithholding.set(true);
                 IntStream.range(0, 10).forEach(_ -> flooder.link.send(CHUNK, TrafficClass.CONTROL));
             });

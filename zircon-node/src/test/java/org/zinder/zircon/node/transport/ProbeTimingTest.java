@@ -8,7 +8,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.DatagramPacket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,7 @@ class ProbeTimingTest {
         }
     }
 
-    /** The last frame is malformed, so the connection's state shows whether it has been handled. */
+    /** The last frame is malformed, so the connection's state shows during which read it is handled. */
     @Test
     void everyFrameOfABatchIsHandledWhenItsDatagramIsRead() throws Exception {
         CompletableFuture<Connection> receiver = new CompletableFuture<>();
@@ -38,11 +37,10 @@ class ProbeTimingTest {
         ChannelHandler endlessBatch = new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
-                boolean isMalformedFrame = receiver.isDone()
-                        && ((DatagramPacket) message).content().readableBytes() / 100 == 7;
+                boolean wasOpen = receiver.isDone() && receiver.join().isOpen();
                 context.fireChannelRead(message);
-                if (isMalformedFrame) {
-                    isClosedAfterRead.complete(receiver.join().isClosed());
+                if (wasOpen && receiver.join().isClosed()) {
+                    isClosedAfterRead.complete(true);
                 }
             }
 
