@@ -218,7 +218,9 @@ public final class TunnelPool {
         delayedCloseCount++;
         host.scheduler().schedule(host.random().nextLong(MAX_CLOSE_DELAY.toNanos()), () -> {
             delayedCloseCount--;
-            draining.add(tunnel);
+            if (tunnel.getHealth() != Tunnel.Health.CLOSED) {
+                draining.add(tunnel);
+            }
             maintainSoon();
         });
     }

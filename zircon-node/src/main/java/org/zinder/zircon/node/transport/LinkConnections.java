@@ -99,7 +99,7 @@ final class LinkConnections {
     /** One replacement. Until this end has sent {@link Step#END}, a failure leaves the link on its old connection. */
     private final class Renewal implements HandshakeListener {
         private final long id;
-        private final StreamPool oldStreams = writer.getStreams();
+        private StreamPool oldStreams = writer.getStreams();
         private @Nullable StreamPool newStreams;
         private Cancellable expectation = () -> {};
         private OptionalLong remoteSentCount = OptionalLong.empty();
@@ -194,6 +194,8 @@ final class LinkConnections {
                 obsolete.connection.setCloseListener(() -> {});
                 obsolete.connection.close("the renewal has ended");
             }
+            // The new connection refers to this renewal, which would otherwise retain all earlier connections.
+            oldStreams = writer.getStreams();
             if (!isClosed) {
                 scheduleRenewal();
             }

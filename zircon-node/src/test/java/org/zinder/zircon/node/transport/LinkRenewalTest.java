@@ -6,7 +6,9 @@ import static org.zinder.zircon.node.transport.TestNetwork.createFrame;
 import static org.zinder.zircon.node.transport.TestNetwork.take;
 
 import io.netty.buffer.ByteBuf;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -35,6 +37,23 @@ class LinkRenewalTest {
     @AfterEach
     void closeNetwork() {
         network.close();
+    }
+
+    @Test
+    void replacedConnectionsBecomeUnreachable() throws Exception {
+        connectNodes(_ -> true);
+        List<WeakReference<Connection>> replaced = new ArrayList<>();
+        network.run(
+                () -> Stream.of(local, remote).forEach(end -> replaced.add(new WeakReference<>(end.getConnection()))));
+
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+        while (!replaced.stream().allMatch(reference -> reference.refersTo(null))) {
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("time left for the collection")
+                    .isPositive();
+            exchangeMessages();
+            System.gc();
+        }
     }
 
     @Test

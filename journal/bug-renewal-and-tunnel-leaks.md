@@ -1,0 +1,8 @@
+# Renewed connections and closed tunnels stayed in memory
+
+- **Found by** an independent test of the runtime, with heap dumps and an accelerated clock.
+- **Symptom.** An idle node with 3 links held 18 QUIC channels after 4 hours. After one pause, 24 nodes held 124 closed tunnels.
+- **Cause.** A connection referred to the renewal that opened it, and that to the previous connection, back to the first.
+  The timer of a delayed close added a tunnel to `TunnelPool.draining` even if it had broken meanwhile, and only a close removes one.
+- **Fix.** A finished renewal drops its old connection, and the timer skips a closed tunnel. There is no cost.
+- **Tests.** `LinkRenewalTest.replacedConnectionsBecomeUnreachable` and `TunnelRetentionTest`.
