@@ -8,6 +8,9 @@ import org.zinder.zircon.core.host.Scheduler;
 
 /** A timer for one task with at most one pending run, at the earliest time that anyone asked for. */
 public final class Alarm implements Cancellable {
+    /** A periodic task sets its alarm as its last step, so one that throws would otherwise never run again. */
+    private static final Duration FAILURE_RETRY_DELAY = Duration.ofSeconds(1);
+
     private final Scheduler scheduler;
     private final Runnable task;
     private @Nullable Cancellable timer;
@@ -47,6 +50,14 @@ public final class Alarm implements Cancellable {
 
     private void fire() {
         timer = null;
-        task.run();
+        boolean completed = false;
+        try {
+            task.run();
+            completed = true;
+        } finally {
+            if (!completed) {
+                runWithin(FAILURE_RETRY_DELAY);
+            }
+        }
     }
 }

@@ -56,7 +56,7 @@ public final class PortMapper implements AutoCloseable {
             gateway.addMapping(port, LEASE);
             mapped = true;
             outcome = "is forwarded by the router";
-        } catch (IOException exception) {
+        } catch (IOException | RuntimeException exception) {
             outcome = "is not forwarded: " + exception.getMessage();
         }
         if (!outcome.equals(loggedOutcome)) {

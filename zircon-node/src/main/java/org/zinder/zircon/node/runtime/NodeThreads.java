@@ -38,8 +38,9 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         diskExecutor.close();
+        // Netty reports the termination on a new thread, so never if the process cannot start one.
         eventLoops
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .awaitUninterruptibly();
+                .awaitUninterruptibly(2L * SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 }

@@ -25,11 +25,11 @@ public final class FailureLog {
         this.output = output;
     }
 
-    /** Runs {@code operation}, and records what it throws instead of propagating it. */
+    /** Runs {@code operation}, and records what it throws instead of propagating it. That includes a failure to start a thread or to allocate a direct buffer, which does not end the JVM. */
     public void runAndRecord(String operationName, Runnable operation) {
         try {
             operation.run();
-        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+        } catch (RuntimeException | Error failure) {
             recordFailure(operationName, failure);
         }
     }

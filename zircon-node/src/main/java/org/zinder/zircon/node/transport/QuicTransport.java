@@ -188,8 +188,11 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
     private QuicTransport start() {
         long intervalNanos = LivenessMonitor.SWEEP_INTERVAL.toNanos();
-        Future<?> timer =
-                eventLoop.scheduleWithFixedDelay(this::sweepLinks, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        Future<?> timer = eventLoop.scheduleWithFixedDelay(
+                () -> linkContext.failures().runAndRecord("Link sweep", this::sweepLinks),
+                intervalNanos,
+                intervalNanos,
+                TimeUnit.NANOSECONDS);
         socket.closeFuture().addListener(closed -> timer.cancel(false));
         socket.config().setAutoRead(true);
         return this;
@@ -214,12 +217,18 @@ public final class QuicTransport implements Transport, AutoCloseable {
             eventLoop.execute(() -> callback.accept(address));
             return;
         }
-        Thread.ofPlatform().daemon().name("zircon-resolver").start(() -> {
+        Thread resolver = Thread.ofPlatform().daemon().name("zircon-resolver").unstarted(() -> {
             InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
             if (!eventLoop.isShuttingDown()) {
                 eventLoop.execute(() -> callback.accept(resolved));
             }
         });
+        try {
+            resolver.start();
+        } catch (OutOfMemoryError failure) {
+            linkContext.failures().recordFailure("Start of the resolver thread", failure);
+            eventLoop.execute(() -> callback.accept(address));
+        }
     }
 
     private void connect(ConnectionHandler handler, InetSocketAddress address) {

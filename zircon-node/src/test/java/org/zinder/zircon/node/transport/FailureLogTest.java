@@ -16,6 +16,17 @@ import org.zinder.zircon.node.transport.TestNetwork.Node;
 
 class FailureLogTest {
     @Test
+    void errorOfTheVirtualMachineIsRecorded() {
+        List<String> lines = new ArrayList<>();
+
+        new FailureLog(lines::add).runAndRecord("Task", () -> {
+            throw new InternalError("unable to create native thread");
+        });
+
+        assertThat(lines).singleElement().asString().contains("InternalError");
+    }
+
+    @Test
     void countsEveryFailureAndLogsOnlyTheFirstOnesWithoutTheirMessages() {
         List<String> lines = new ArrayList<>();
         FailureLog log = new FailureLog(lines::add);
