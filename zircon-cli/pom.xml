@@ -60,6 +60,7 @@
                       <mainClass>org.zinder.zircon.cli.JarMain</mainClass>
                       <manifestEntries>
                         <Implementation-Version>${project.version}</Implementation-Version>
+                        <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
                         <Multi-Release>true</Multi-Release>
                       </manifestEntries>
                     </transformer>

@@ -69,6 +69,11 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>5.4.4</version>
+    </dependency>
     <!-- Static files for the web page. PageEndpoints names the same versions. -->
     <dependency>
       <groupId>org.webjars.npm</groupId>

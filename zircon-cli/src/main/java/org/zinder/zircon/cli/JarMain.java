@@ -2,6 +2,7 @@ package org.zinder.zircon.cli;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 
@@ -15,7 +16,7 @@ public final class JarMain {
 
     private JarMain() {}
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
         HotSpotDiagnosticMXBean diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         if (CRASH_OPTION_NAMES.stream()
                 .anyMatch(name -> diagnostics.getVMOption(name).getOrigin() == VMOption.Origin.DEFAULT)) {
@@ -25,6 +26,7 @@ public final class JarMain {
                             + " -XX:-CreateCoredumpOnCrash -XX:-DumpReplayDataOnError");
             System.exit(ExitCode.BAD_INPUT.getValue());
         }
+        CoreDumps.disableCoreDumps();
         ZirconCommand.main(arguments);
     }
 }

@@ -2,11 +2,14 @@ package org.zinder.zircon.cli;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.zinder.zircon.node.client.ZirconClient;
+import org.zinder.zircon.node.config.SystemPaths;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Model.CommandSpec;
@@ -70,8 +73,10 @@ final class OpenCommand extends ReadCommand {
                 system.startsWith("Windows")
                         ? List.of("rundll32", "url.dll,FileProtocolHandler")
                         : List.of(system.startsWith("Mac") ? "open" : "xdg-open"));
-        command.add(url);
         try {
+            Path directory = SystemPaths.getStateHome().resolve("zircon-sign-ins");
+            command.add(
+                    SignInFile.createFile(directory, URI.create(url)).toUri().toString());
             new ProcessBuilder(command)
                     .redirectOutput(Redirect.DISCARD)
                     .redirectError(Redirect.DISCARD)

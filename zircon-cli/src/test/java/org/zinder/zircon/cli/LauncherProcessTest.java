@@ -32,6 +32,7 @@ import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.node.config.ApiProof;
 import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.runtime.NodeJvm;
@@ -129,6 +130,21 @@ class LauncherProcessTest {
     }
 
     @Test
+    void jarDisablesCoreDumpsByItself() throws Exception {
+        assertThat(startShell("mkfifo \"$HOME/pipe\"").waitFor()).isZero();
+        Process process = startShell("ulimit -Sc 1000; exec \"$HOME/runtime/bin/java\" -XX:ErrorFile=/dev/null"
+                + " -XX:-CreateCoredumpOnCrash -XX:-DumpReplayDataOnError -jar \"$HOME/lib/zircon.jar\""
+                + " get $LINK --invite \"$HOME/pipe\"");
+        try (OutputStream _ = Files.newOutputStream(archive.resolve("pipe"))) {
+            Path processDirectory = Path.of("/proc", Long.toString(process.pid()));
+            assertThat(Files.readAllLines(processDirectory.resolve("coredump_filter")))
+                    .containsExactly("00000000");
+            assertThat(Files.readAllLines(processDirectory.resolve("limits")))
+                    .anyMatch(line -> line.matches("Max core file size +[01] +[01] .*"));
+        }
+    }
+
+    @Test
     void commandFailsIfAllStandardStreamsAreClosed() throws Exception {
         assertThat(startShell("zircon --version <&- 2>&-").waitFor()).isZero();
         assertThat(startShell("zircon --version <&- >&- 2>&-").waitFor()).isOne();
@@ -155,6 +171,14 @@ class LauncherProcessTest {
         });
         stallingNode.start();
         try (LockedDataDirectory data = LockedDataDirectory.open(archive.resolve("data"), archive.resolve("invite"))) {
+            stallingNode.createContext(ApiProof.PATH_PREFIX, exchange -> {
+                String connection = ApiProof.formatConnection(exchange.getRemoteAddress(), exchange.getLocalAddress());
+                String nonce = exchange.getRequestURI().getPath().substring(ApiProof.PATH_PREFIX.length());
+                exchange.getResponseHeaders()
+                        .add(ApiProof.PROOF_HEADER, ApiProof.computeProof(data.getApiToken(), connection, nonce));
+                exchange.sendResponseHeaders(204, -1);
+                exchange.close();
+            });
             data.publishEndpoint(stallingNode.getAddress());
             Process process = startShell("exec zircon get $LINK");
             boolean hasStarted = Deadline.createAfter(Duration.ofMinutes(2))

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -280,6 +282,27 @@ class TransferCommandsTest {
         assertThat(runProcess("", "name", "publish", "lost.key", link, "--data-dir", publisherDirectory)
                         .getOutput())
                 .isEqualTo(link);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void browserGetsTheSignInCodeInAnOwnerOnlyFileAndNotAsAnArgument() throws Exception {
+        Path arguments = directory.resolve("arguments");
+        assertThat(new ProcessBuilder("mkfifo", arguments.toString()).start().waitFor())
+                .isZero();
+        Path browser = Files.writeString(directory.resolve("xdg-open"), "#!/bin/sh\necho \"$@\" >arguments\n");
+        assertThat(browser.toFile().setExecutable(true)).isTrue();
+        ProcessBuilder builder = createProcessBuilder("open", "--data-dir", readerDirectory);
+        builder.environment().put("PATH", directory + ":" + System.getenv("PATH"));
+
+        String address = waitForOutcome(builder.start()).getOutput();
+
+        String argument = Files.readString(arguments).strip();
+        assertThat(argument).doesNotContain(address.substring(address.indexOf("#code=") + "#code=".length()));
+        Path page = Path.of(URI.create(argument));
+        assertThat(page).content().contains("url=" + address + "\"");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(page)))
+                .isEqualTo("rw-------");
     }
 
     @Test

@@ -32,7 +32,13 @@ public final class ChangeSet {
         REMOVED
     }
 
-    public record FileChange(Kind kind, String path) {}
+    public record FileChange(Kind kind, String path) {
+        /** Omits the path, so that no log line can contain it. */
+        @Override
+        public String toString() {
+            return "FileChange";
+        }
+    }
 
     /**
      * Looks up the affected paths in {@code base}, and keeps what differs from it. An entry takes precedence over a

@@ -3,21 +3,31 @@ package org.zinder.zircon.node.client;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_MULT_CHOICE;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
+import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ConnectionClosedException;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.TruncatedChunkException;
+import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.transfer.TransferException;
@@ -26,67 +36,128 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One HTTP exchange. It uses {@link HttpURLConnection} for its short start-up ({@code journal/file-format.md}). */
+/** One HTTP exchange, on a connection of its own. */
 final class ApiRequest {
     private static final int HTTP_INSUFFICIENT_STORAGE = 507;
-
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-
-    /** The node ends every wait by its own deadlines. This one only detects a node that is frozen. */
-    private static final Duration READ_TIMEOUT = Duration.ofMinutes(5);
-
+    private static final Duration FREEZE_TIMEOUT = Duration.ofMinutes(5);
     private static final int BODY_CHUNK_BYTES = 65_536;
 
     private final ApiEndpoint endpoint;
-    private final HttpURLConnection connection;
+    private final ApiConnection connection;
+    private final FreezeDetector freezeDetector;
+    private final ClassicHttpRequest request;
+    private Duration readTimeout = Duration.ZERO;
+    private @Nullable ClassicHttpResponse response;
 
-    ApiRequest(ApiEndpoint endpoint, String method, String pathAndQuery) throws IOException {
+    ApiRequest(ApiEndpoint endpoint, String method, String pathAndQuery) {
+        this(endpoint, method, pathAndQuery, FREEZE_TIMEOUT);
+    }
+
+    ApiRequest(ApiEndpoint endpoint, String method, String pathAndQuery, Duration freezeTimeout) {
         this.endpoint = endpoint;
-        // A configured proxy must see neither the token nor a link.
-        connection =
-                (HttpURLConnection) endpoint.url().resolve(pathAndQuery).toURL().openConnection(Proxy.NO_PROXY);
-        connection.setRequestMethod(method);
-        connection.setInstanceFollowRedirects(false);
-        connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
-        setReadTimeout(READ_TIMEOUT);
+        connection = new ApiConnection(endpoint);
+        freezeDetector = new FreezeDetector(endpoint, freezeTimeout, connection::abort);
+        request = new BasicClassicHttpRequest(method, null, pathAndQuery);
         setHeader("Authorization", "Bearer " + endpoint.token());
         setHeader("Accept", "*/*");
         setHeader("Content-Type", "application/octet-stream");
     }
 
+    /** Limits each read, whether or not the node is frozen. */
     void setReadTimeout(Duration timeout) {
-        connection.setReadTimeout((int) timeout.toMillis());
+        readTimeout = timeout;
     }
 
     void setHeader(String name, String value) {
-        connection.setRequestProperty(name, value);
+        if (value.contains("\r") || value.contains("\n")) {
+            throw new IllegalArgumentException("the header " + name + " must not contain a line break");
+        }
+        request.setHeader(name, value);
     }
 
     /** If {@code body} fails, the connection is aborted, so the node cannot mistake a prefix for the whole. */
     void sendBody(InputStream body) throws IOException {
-        connection.setDoOutput(true);
-        connection.setChunkedStreamingMode(BODY_CHUNK_BYTES);
-        OutputStream output = callNode(connection::getOutputStream);
+        setHeader("Transfer-Encoding", "chunked");
+        request.setEntity(new EntityTemplate(-1, null, null, output -> copyBody(body, output)));
+        connectToNode();
+        try {
+            connection.sendRequest(request);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        } catch (IOException e) {
+            throw abortCall(e);
+        }
+    }
+
+    /** Its failures are unchecked, so that {@link #sendBody} does not take one of {@code body} for the connection's. */
+    private void copyBody(InputStream body, OutputStream output) {
         try {
             byte[] buffer = new byte[BODY_CHUNK_BYTES];
             for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
                 writeToNode(output, buffer, count);
             }
-        } catch (IOException | RuntimeException e) {
+            callNode(() -> {
+                output.close();
+                return true;
+            });
+        } catch (IOException e) {
+            abort();
+            throw new UncheckedIOException(e);
+        } catch (RuntimeException | Error e) {
             abort();
             throw e;
         }
     }
 
     int receiveStatus() throws IOException {
-        return callNode(connection::getResponseCode);
+        return receiveResponse().getCode();
+    }
+
+    private ClassicHttpResponse receiveResponse() throws IOException {
+        if (response == null) {
+            if (request.getEntity() == null) {
+                connectToNode();
+            }
+            response = callNode(() -> {
+                if (request.getEntity() == null) {
+                    connection.sendRequest(request);
+                }
+                return connection.receiveResponse(request);
+            });
+        }
+        return response;
+    }
+
+    private void connectToNode() throws IOException {
+        callNode(() -> {
+            connection.connectToNode(readTimeout);
+            return true;
+        });
+    }
+
+    /** Closing the stream closes the connection. */
+    private InputStream openBody() throws IOException {
+        InputStream body = receiveResponse().getEntity() instanceof HttpEntity entity
+                ? entity.getContent()
+                : InputStream.nullInputStream();
+        return new FilterInputStream(body) {
+            @Override
+            public int read(byte[] target, int offset, int length) throws IOException {
+                return callNode(() -> body.read(target, offset, length));
+            }
+
+            @Override
+            public void close() {
+                abort();
+            }
+        };
     }
 
     /** Waits for the response and returns its body, or throws for a status of 300 or more. */
     InputStream receiveBody() throws IOException {
         int status = receiveStatus();
-        if (status < HttpURLConnection.HTTP_MULT_CHOICE) {
-            return connection.getInputStream();
+        if (status < HTTP_MULT_CHOICE) {
+            return openBody();
         }
         String detail = readProblemDetail(status);
         throw switch (status) {
@@ -143,7 +214,7 @@ final class ApiRequest {
 
     @Nullable
     String findHeader(String name) {
-        return connection.getHeaderField(name);
+        return response != null && response.getFirstHeader(name) instanceof Header header ? header.getValue() : null;
     }
 
     String getHeader(String name) throws IOException {
@@ -155,15 +226,13 @@ final class ApiRequest {
     }
 
     void abort() {
-        connection.disconnect();
+        connection.abort();
     }
 
     private String readProblemDetail(int status) throws IOException {
         String defaultDetail = "the node answered with HTTP status " + status;
-        try (InputStream body = connection.getErrorStream()) {
-            return body == null
-                    ? defaultDetail
-                    : JsonMapper.shared().readTree(body).path("detail").asString(defaultDetail);
+        try (InputStream body = openBody()) {
+            return JsonMapper.shared().readTree(body).path("detail").asString(defaultDetail);
         } catch (JacksonException e) {
             return defaultDetail;
         }
@@ -176,18 +245,23 @@ final class ApiRequest {
         });
     }
 
-    private interface NodeCall<T> {
-        T run() throws IOException;
+    private <T> T callNode(FreezeDetector.NodeCall<T> call) throws IOException {
+        try {
+            return readTimeout.isZero() ? freezeDetector.runCall(call) : call.run();
+        } catch (IOException e) {
+            throw abortCall(e);
+        }
     }
 
-    private <T> T callNode(NodeCall<T> call) throws IOException {
-        try {
-            return call.run();
-        } catch (SocketTimeoutException e) {
-            throw new IOException(
-                    "the node at " + endpoint.url() + " does not answer; its process may be paused or overloaded", e);
-        } catch (IOException e) {
-            throw new IOException("the connection to the node at " + endpoint.url() + " failed: " + e.getMessage(), e);
+    private IOException abortCall(IOException cause) {
+        abort();
+        if (cause instanceof ConnectionClosedException || cause instanceof TruncatedChunkException) {
+            return new EOFException("the node at " + endpoint.url() + " aborted the response");
         }
+        return new IOException(
+                cause instanceof SocketTimeoutException
+                        ? "the node at " + endpoint.url() + " does not answer; its process may be paused or overloaded"
+                        : "the connection to the node at " + endpoint.url() + " failed: " + cause.getMessage(),
+                cause);
     }
 }

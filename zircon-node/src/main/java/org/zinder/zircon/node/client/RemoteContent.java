@@ -19,4 +19,10 @@ public record RemoteContent(
     public void close() throws IOException {
         body.close();
     }
+
+    /** Omits the name, so that no log line can contain it. */
+    @Override
+    public String toString() {
+        return "RemoteContent";
+    }
 }

@@ -7,17 +7,15 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.transfer.BlockInputStream;
 
-/** A response body of known length. The JDK reports a truncated one as a normal end of stream. */
+/** A response body of known length. */
 final class ResponseStream extends BlockInputStream {
     private static final int BUFFER_BYTES = 131_072;
 
-    private final ApiRequest request;
     private final InputStream body;
     private final byte[] buffer = new byte[BUFFER_BYTES];
     private long remainingBytes;
 
     ResponseStream(ApiRequest request) throws IOException {
-        this.request = request;
         body = request.receiveBody();
         remainingBytes = Long.parseLong(request.getHeader("Content-Length"));
     }
@@ -37,10 +35,6 @@ final class ResponseStream extends BlockInputStream {
 
     @Override
     public void close() throws IOException {
-        if (remainingBytes > 0) {
-            request.abort();
-        } else {
-            body.close();
-        }
+        body.close();
     }
 }

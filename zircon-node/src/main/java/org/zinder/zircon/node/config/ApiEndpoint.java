@@ -5,12 +5,21 @@ import java.net.URI;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Where a running node serves its HTTP API, and the bearer token for it. {@code url} has no path. */
-public record ApiEndpoint(URI url, String token) {
+/**
+ * Where a running node serves its HTTP API, and the bearer token for it. {@code url} has no path.
+ *
+ * @param isDirect whether {@code url} is the node's own socket, in which case clients refuse a forwarded connection
+ */
+public record ApiEndpoint(URI url, String token, boolean isDirect) {
     private static final int TOKEN_SIZE_BYTES = 32;
 
+    /** {@code url} may be a forwarded port. */
+    public ApiEndpoint(URI url, String token) {
+        this(url, token, false);
+    }
+
     public static ApiEndpoint create(InetSocketAddress address, String token) {
-        return new ApiEndpoint(URI.create("http://" + Addresses.format(address)), token);
+        return new ApiEndpoint(URI.create("http://" + Addresses.format(address)), token, true);
     }
 
     public static String generateToken() {

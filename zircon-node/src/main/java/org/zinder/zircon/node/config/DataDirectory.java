@@ -48,7 +48,7 @@ public record DataDirectory(Path path) {
         String token = findApiToken()
                 .orElseThrow(() -> new ConfigException(
                         getApiTokenFile() + " is missing or damaged; restart the node, which writes a new token"));
-        return Optional.of(new ApiEndpoint(URI.create(url.get()), token));
+        return Optional.of(new ApiEndpoint(URI.create(url.get()), token, true));
     }
 
     /** Returns empty if the file is missing or damaged. */

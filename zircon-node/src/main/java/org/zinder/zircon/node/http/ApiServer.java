@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.node.config.ApiProof;
 import org.zinder.zircon.node.http.server.HttpListener;
 import org.zinder.zircon.node.http.server.Problem;
 import org.zinder.zircon.node.transfer.ChunkNetwork;
@@ -56,6 +57,7 @@ public final class ApiServer implements AutoCloseable {
                 "/metrics",
                 Access.READ,
                 exchange -> exchange.sendBytes(OK, METRICS_TYPE, metrics.get().getBytes(UTF_8)));
+        router.addPrefixRoute(GET, ApiProof.PATH_PREFIX, Access.PUBLIC, authenticator::sendProof);
         var chunks = new ChunkEndpoints(network, System::nanoTime);
         router.addPrefixRoute(GET, "/v1/chunks/", Access.READ, chunks::getChunk);
         router.addRoute(PUT, "/v1/chunks", Access.FULL, chunks::putChunk);
@@ -97,12 +99,12 @@ public final class ApiServer implements AutoCloseable {
                 GET, TicketEndpoints.URL_PREFIX, Access.PUBLIC, guard.wrapPrefixHandler(tickets::getFile));
         router.addRoute(DELETE, "/v1/sessions", Access.READ, exchange -> {
             authenticator.deleteSession(exchange);
-            tickets.revokeTickets();
+            tickets.revokeTickets(exchange);
             exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
         });
         router.addRoute(POST, "/v1/sign-outs", Access.PUBLIC, exchange -> {
             if (authenticator.revokeSession(exchange)) {
-                tickets.revokeTickets();
+                tickets.revokeTickets(exchange);
             }
             exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
         });

@@ -7,8 +7,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.config.ApiProof;
 import org.zinder.zircon.node.http.server.Exchange;
+import org.zinder.zircon.node.http.server.Handler;
 import org.zinder.zircon.node.http.server.Problem;
 
 /**
@@ -25,6 +28,8 @@ final class Authenticator {
     private final byte[] apiToken;
     private final TokenTable<SignInRequest> codes = new TokenTable<>(MAX_CODE_COUNT, CODE_TIMEOUT);
     private final TokenTable<Session> sessions = new TokenTable<>(MAX_SESSION_COUNT, SESSION_IDLE_TIMEOUT);
+
+    private final RunningExchanges exchanges = new RunningExchanges();
 
     /** The page opens {@code link} after signing in. It travels with the code so that it appears in no URL. */
     record SignInRequest(@Nullable String link) {}
@@ -48,6 +53,18 @@ final class Authenticator {
         this.apiToken = apiToken.getBytes(UTF_8);
     }
 
+    /** Runs {@code handler} if the request has the access. The end of its session aborts it. */
+    void runWithAccess(Exchange exchange, Access required, Handler handler) throws IOException, InterruptedException {
+        if (required == Access.PUBLIC) {
+            handler.handle(exchange);
+            return;
+        }
+        exchanges.runExchange(exchange, getBearerToken(exchange), _ -> {
+            requireAccess(exchange, required);
+            handler.handle(exchange);
+        });
+    }
+
     void requireAccess(Exchange exchange, Access required) {
         String token = getBearerToken(exchange);
         if (required == Access.PUBLIC || MessageDigest.isEqual(token.getBytes(UTF_8), apiToken)) {
@@ -62,6 +79,15 @@ final class Authenticator {
         if (required == Access.FULL) {
             throw Problem.forbidden("a browser session may only read");
         }
+    }
+
+    /** {@code GET /v1/proofs/{nonce}}. */
+    void sendProof(Exchange exchange, String nonce) throws IOException {
+        String connection = ApiProof.formatConnection(exchange.getClientAddress(), exchange.getServerAddress());
+        exchange.setHeader(ApiProof.CONNECTION_HEADER, connection);
+        exchange.setHeader(
+                ApiProof.PROOF_HEADER, ApiProof.computeProof(new String(apiToken, UTF_8), connection, nonce));
+        exchange.sendBytes(HttpResponseStatus.NO_CONTENT, "text/plain", new byte[0]);
     }
 
     /** {@code POST /v1/sign-ins}. */
@@ -91,13 +117,23 @@ final class Authenticator {
     /** Ends the session that the request's {@link SignOutRequest} names, and returns whether it existed. */
     boolean revokeSession(Exchange exchange) throws IOException {
         String revocationToken = exchange.readJson(SignOutRequest.class).revocationToken();
-        return revocationToken != null
-                && sessions.removeMatchingTokens(session -> MessageDigest.isEqual(
-                        session.revocationToken().getBytes(UTF_8), revocationToken.getBytes(UTF_8)));
+        List<String> tokens = sessions.removeMatchingTokens(session -> revocationToken != null
+                && MessageDigest.isEqual(session.revocationToken().getBytes(UTF_8), revocationToken.getBytes(UTF_8)));
+        if (tokens.isEmpty()) {
+            return false;
+        }
+        exchanges.abortExchanges(tokens::contains, exchange);
+        codes.clear();
+        return true;
     }
 
+    /** Also ends the unused codes, each of which would sign the browser in again. */
     void deleteSession(Exchange exchange) {
-        sessions.removeToken(getBearerToken(exchange));
+        String token = getBearerToken(exchange);
+        if (sessions.removeToken(token) != null) {
+            exchanges.abortExchanges(token::equals, exchange);
+        }
+        codes.clear();
     }
 
     private static String getBearerToken(Exchange exchange) {

@@ -48,8 +48,9 @@ final class Router implements Handler {
         HttpMethod method = exchange.isHead() ? HttpMethod.GET : exchange.getMethod();
         for (Route route : routes) {
             if (route.method().equals(method) && route.matchesPath(path)) {
-                authenticator.requireAccess(exchange, route.access());
-                route.handler().handle(exchange, path.substring(route.path().length()));
+                String suffix = path.substring(route.path().length());
+                authenticator.runWithAccess(
+                        exchange, route.access(), _ -> route.handler().handle(exchange, suffix));
                 return;
             }
         }

@@ -35,6 +35,7 @@ final class TicketEndpoints {
 
     private final FileService files;
     private final TokenTable<Ticket> tickets = new TokenTable<>(MAX_TICKET_COUNT, IDLE_TIMEOUT);
+    private final RunningExchanges exchanges = new RunningExchanges();
     private final Semaphore openPublications = new Semaphore(MAX_OPEN_PUBLICATION_COUNT);
 
     private record Ticket(
@@ -99,8 +100,12 @@ final class TicketEndpoints {
     }
 
     /** {@code GET /t/{ticket}[/path]}. */
-    void getFile(Exchange exchange, String tokenAndPath) throws IOException {
+    void getFile(Exchange exchange, String tokenAndPath) throws IOException, InterruptedException {
         String[] parts = tokenAndPath.split("/", 2);
+        exchanges.runExchange(exchange, parts[0], _ -> sendResource(exchange, parts));
+    }
+
+    private void sendResource(Exchange exchange, String[] parts) throws IOException {
         Ticket ticket = useTicket(parts[0]);
         LinkTarget base = ticket.resource().target();
         try (Closeable _ = FileResponse.prefetchBody(exchange, files, base);
@@ -130,8 +135,10 @@ final class TicketEndpoints {
         }
     }
 
-    void revokeTickets() {
+    /** Follows the abort of the session's requests, so a ticket that one of them issues later reaches nobody. */
+    void revokeTickets(Exchange signOut) {
         tickets.clear();
+        exchanges.abortExchanges(_ -> true, signOut);
     }
 
     private Ticket useTicket(String token) {

@@ -5,7 +5,12 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Base64;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +23,8 @@ final class TokenTable<V> {
     private final Duration idleTimeout;
     private final SuspendAwareClock clock;
     private final SequencedMap<String, Entry<V>> entries = new LinkedHashMap<>();
+    private final Executor sweepExecutor;
+    private boolean isSweepScheduled;
 
     private record Entry<V>(V value, long lastUseNanos) {}
 
@@ -26,6 +33,12 @@ final class TokenTable<V> {
     }
 
     TokenTable(int maxSize, Duration idleTimeout, SuspendAwareClock clock) {
+        this(maxSize, idleTimeout, clock, CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES));
+    }
+
+    /** {@code sweepExecutor} runs each task after a delay. */
+    TokenTable(int maxSize, Duration idleTimeout, SuspendAwareClock clock, Executor sweepExecutor) {
+        this.sweepExecutor = sweepExecutor;
         this.maxSize = maxSize;
         this.idleTimeout = idleTimeout;
         this.clock = clock;
@@ -44,6 +57,7 @@ final class TokenTable<V> {
         }
         String token = generateToken();
         entries.putLast(token, new Entry<>(value, clock.getNanoTime()));
+        scheduleSweep();
         return token;
     }
 
@@ -62,13 +76,36 @@ final class TokenTable<V> {
         return entry == null ? null : entry.value();
     }
 
-    /** Returns whether any token's value matched {@code filter}. */
-    synchronized boolean removeMatchingTokens(Predicate<V> filter) {
-        return entries.values().removeIf(entry -> filter.test(entry.value()));
+    /** Returns the tokens whose values matched {@code filter}. */
+    synchronized List<String> removeMatchingTokens(Predicate<V> filter) {
+        List<String> tokens = entries.entrySet().stream()
+                .filter(entry -> filter.test(entry.getValue().value()))
+                .map(Map.Entry::getKey)
+                .toList();
+        tokens.forEach(entries::remove);
+        return tokens;
+    }
+
+    synchronized int getSize() {
+        return entries.size();
     }
 
     synchronized void clear() {
         entries.clear();
+    }
+
+    /** A value may hold a link, which must leave memory although no request follows ({@code no-traces}). */
+    private void scheduleSweep() {
+        if (!isSweepScheduled && !entries.isEmpty()) {
+            isSweepScheduled = true;
+            sweepExecutor.execute(this::sweepEntries);
+        }
+    }
+
+    private synchronized void sweepEntries() {
+        isSweepScheduled = false;
+        removeExpired();
+        scheduleSweep();
     }
 
     private void removeExpired() {

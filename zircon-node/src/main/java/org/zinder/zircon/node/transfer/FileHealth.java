@@ -14,4 +14,10 @@ public record FileHealth(
         int minReplicaCount,
         long missingChunkCount,
         long unknownChunkCount,
-        HealthState state) {}
+        HealthState state) {
+    /** Omits the path, so that no log line can contain it. */
+    @Override
+    public String toString() {
+        return "FileHealth";
+    }
+}

@@ -24,7 +24,13 @@ public record ListingLine(
         @Nullable Source source) {
     /** Where a file's bytes are. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    public record Source(String link, long offset, @Nullable String sha256) {}
+    public record Source(String link, long offset, @Nullable String sha256) {
+        /** Omits the link, so that no log line can contain it. */
+        @Override
+        public String toString() {
+            return "Source";
+        }
+    }
 
     public static ListingLine ofItem(ListingItem item) {
         return create(item, null);

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinder.zircon.node.http.TestServer.API_TOKEN;
 import static org.zinder.zircon.node.http.TestServer.NO_BODY;
 import static org.zinder.zircon.node.http.TestServer.assertProblem;
@@ -14,12 +15,21 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.file.FileLink;
 
 @Timeout(120)
 class AccessControlTest {
@@ -120,6 +130,52 @@ class AccessControlTest {
             server.send("DELETE", "/v1/sessions", NO_BODY);
             assertThat(socket.getInputStream().readAllBytes().length).isLessThan(sizeBytes);
         }
+    }
+
+    @ParameterizedTest
+    @Timeout(120)
+    @ValueSource(booleans = {false, true})
+    void signOutAbortsTheSessionsWaitingRequestsAndEndsUnusedCodes(boolean usesRevocationToken) throws Exception {
+        var session = parseJson(server.postJson("", "/v1/sessions", Map.of("code", createSignInCode(Map.of()))));
+        String token = session.get("token").asString();
+        String unusedCode = createSignInCode(Map.of());
+        String ticketId = server.publishFile("a", createBytes(1));
+        String fileId = server.publishFile("b", createBytes(2));
+        Set<String> waitingIds = ConcurrentHashMap.newKeySet();
+        CountDownLatch bothAreWaiting = new CountDownLatch(2);
+        CompletableFuture<Boolean> signedOut = new CompletableFuture<>();
+        server.network.setFetchHandler(key -> {
+            Stream.of(ticketId, fileId)
+                    .filter(id -> FileLink.parse(id).listRootKeys().contains(key) && waitingIds.add(id))
+                    .forEach(_ -> bothAreWaiting.countDown());
+            return signedOut.thenCompose(_ -> server.network.answerFetch(key));
+        });
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> ticket = executor.submit(() -> server.postJson(token, "/v1/tickets", Map.of("link", ticketId)));
+            Future<byte[]> file = executor.submit(() -> {
+                try (Socket socket = server.sendRawText("GET /v1/files/" + fileId
+                        + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer " + token
+                        + "\r\n\r\n")) {
+                    return socket.getInputStream().readAllBytes();
+                }
+            });
+            bothAreWaiting.await();
+
+            var signOut = usesRevocationToken
+                    ? server.postJson(
+                            "",
+                            "/v1/sign-outs",
+                            Map.of(
+                                    "revocationToken",
+                                    session.get("revocationToken").asString()))
+                    : server.sendWithToken(token, "DELETE", "/v1/sessions", NO_BODY);
+            signedOut.complete(true);
+
+            assertThat(signOut.statusCode()).isEqualTo(204);
+            assertThatThrownBy(ticket::get).hasCauseInstanceOf(IOException.class);
+            assertThat(file.get()).isEmpty();
+        }
+        assertProblem(server.postJson("", "/v1/sessions", Map.of("code", unusedCode)), 403);
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -51,5 +53,21 @@ class TokenTableTest {
         table.issueToken("third");
         assertThat(table.useToken(second)).isNull();
         assertThat(table.useToken(first)).isEqualTo("first");
+    }
+
+    @Test
+    void expiredValueIsDroppedWithoutAnotherRequest() {
+        Queue<Runnable> sweeps = new ArrayDeque<>();
+        TokenTable<String> idleTable = new TokenTable<>(
+                2, Duration.ofNanos(10), new SuspendAwareClock(nowNanos::get, () -> Instant.EPOCH), sweeps::add);
+        idleTable.issueToken("link");
+        sweeps.remove().run();
+        assertThat(idleTable.getSize()).isOne();
+
+        nowNanos.set(11);
+        sweeps.remove().run();
+
+        assertThat(idleTable.getSize()).isZero();
+        assertThat(sweeps).isEmpty();
     }
 }

@@ -54,6 +54,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         this.thread = Thread.ofVirtual().unstarted(this::serveRequests);
     }
 
+    SocketChannel getChannel() {
+        return channel;
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
         thread.start();

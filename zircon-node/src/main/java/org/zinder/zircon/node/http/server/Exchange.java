@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -90,6 +91,19 @@ public final class Exchange {
             // Jackson's message quotes the input, which may be a link.
         }
         throw Problem.badRequest("the body is not the JSON object that this endpoint expects");
+    }
+
+    public InetSocketAddress getClientAddress() {
+        return connection.getChannel().remoteAddress();
+    }
+
+    public InetSocketAddress getServerAddress() {
+        return connection.getChannel().localAddress();
+    }
+
+    /** Closes the connection, which interrupts the handler. Nothing is sent that it writes later. Thread-safe. */
+    public void abort() {
+        var _ = connection.getChannel().close();
     }
 
     /** Sets a header of whichever response is sent, a problem included. */
