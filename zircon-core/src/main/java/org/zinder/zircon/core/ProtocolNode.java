@@ -98,6 +98,15 @@ public final class ProtocolNode {
         }
         ring.start(initialState);
         tunnels.start(initialState.guards(), savedSizeHistory.peak());
+        if (peers.getSelf().role() != Role.READER && initialState.isColorCommitted() && !initialState.confined()) {
+            // The previous process may have had a ring position.
+            tunnels.pauseAfterRingDeparture();
+        }
+    }
+
+    /** Another process of this reader has found that two colors have her address, so this one stops reading too. */
+    public void markColorConflict() {
+        peers.markColorConflict();
     }
 
     /** See {@link BulletinGossip#offerBulletin}. It may precede {@link #start}. */
@@ -178,7 +187,9 @@ public final class ProtocolNode {
                                 tunnels.listGuardSample(),
                                 ring.listKnownPeers(),
                                 savedSizeHistory,
-                                bulletins.findEncodedBulletin()),
+                                bulletins.findEncodedBulletin(),
+                                ring.getPendingSeed(),
+                                tunnels.isConfinedVolunteer()),
                         onDurable);
         saveAlarm.runWithin(SAVE_INTERVAL);
     }

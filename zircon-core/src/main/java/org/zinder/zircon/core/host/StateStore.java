@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.host;
 
+import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Color;
@@ -36,6 +37,8 @@ public interface StateStore {
      * @param guards the guard sample, in the order of preference
      * @param knownPeers nodes to join through when every seed is down
      * @param bulletin the newest signed bulletin, if the node has received one
+     * @param pendingSeed a seed of unknown color whose dial had begun and not ended, so that it may have a reader's address
+     * @param confined whether a volunteer was confined to its color, and no former ring neighbor could still name it
      */
     record SavedState(
             Color color,
@@ -43,7 +46,24 @@ public interface StateStore {
             List<SavedGuard> guards,
             List<Contact> knownPeers,
             SizeHistory sizeHistory,
-            @Nullable Opaque bulletin) {
+            @Nullable Opaque bulletin,
+            @Nullable InetSocketAddress pendingSeed,
+            boolean confined) {
+        public SavedState(
+                Color color,
+                @Nullable Seed entrySeed,
+                List<SavedGuard> guards,
+                List<Contact> knownPeers,
+                SizeHistory sizeHistory,
+                @Nullable Opaque bulletin) {
+            this(color, entrySeed, guards, knownPeers, sizeHistory, bulletin, null, false);
+        }
+
+        /** Whether a reader has selected her color. */
+        public boolean isColorCommitted() {
+            return entrySeed != null || !guards.isEmpty() || !knownPeers.isEmpty();
+        }
+
         /** A seed of another color that has a reader's address replaces her {@code entrySeed}. */
         public boolean hasColorConflict() {
             return entrySeed != null && !entrySeed.hasColor(color);

@@ -3,7 +3,9 @@ package org.zinder.zircon.core.host;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.model.Addressee;
 
 /** Opens mutually authenticated links to members of the same network. */
 public interface Transport {
@@ -13,14 +15,30 @@ public interface Transport {
     /** With more lag than this, a failed exchange says little about the peer. */
     Duration OVERLOAD_LAG = Duration.ofMillis(50);
 
-    /** Starts accepting inbound links. The acceptor sets each link's listener before it returns. */
-    void listen(Consumer<Link> acceptor);
+    /**
+     * Starts accepting inbound links. The acceptor sets each link's listener before it returns. A dial from an address
+     * that {@code dialerFilter} rejects gets no reply.
+     */
+    void listen(Predicate<InetSocketAddress> dialerFilter, Consumer<Link> acceptor);
+
+    default void listen(Consumer<Link> acceptor) {
+        listen(_ -> true, acceptor);
+    }
 
     /**
-     * Opens a link to whichever member answers at {@code address}, which may be an unresolved host name. The callback
+     * Opens a link to {@code addressee} at {@code address}, which may be an unresolved host name. The callback
      * receives null on failure, and otherwise sets the link's listener before it returns.
      */
-    void dial(InetSocketAddress address, Consumer<@Nullable Link> callback);
+    void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback);
+
+    default void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
+        dial(address, Addressee.ANY_MEMBER, callback);
+    }
+
+    /** The port of the local socket, or 0 if it is unknown. */
+    default int getLocalPort() {
+        return 0;
+    }
 
     /** Sends a few datagrams to {@code address}, so that the local NAT admits a dial from there. */
     void punchHole(InetSocketAddress address);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.support.Counters;
@@ -128,7 +129,9 @@ public final class Dialer {
             if (contact.needsHolePunch()) {
                 holePunchRequester.accept(contact);
             }
-            dial(contact.address(), dialed -> {
+            // Another member may run at a saved address by now, and must not learn that a confined node has it.
+            Addressee addressee = peers.isConfined() ? new Addressee.WithId(contact.id()) : Addressee.ANY_MEMBER;
+            dial(contact.address(), addressee, dialed -> {
                 callbacksByDialedId.remove(contact.id());
                 // The dialed link may have lost against a link that the other end dialed at the same time.
                 Peer peer = dialed != null ? dialed : peers.findPeer(contact.id());
@@ -139,6 +142,11 @@ public final class Dialer {
 
     /** Opens a link to whichever member answers at {@code address}. Calls back, never inside this call. */
     public void dial(InetSocketAddress address, Consumer<@Nullable Peer> callback) {
+        dial(address, Addressee.ANY_MEMBER, callback);
+    }
+
+    /** Only {@code addressee} answers, but the caller must check the peer: a modified node can answer any dial. */
+    public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Peer> callback) {
         if (!budget.tryAcquire()) {
             refuseDial(callback);
             return;
@@ -154,7 +162,7 @@ public final class Dialer {
         }
         counters.increment(Counters.Event.DIALS);
         recordContact(address);
-        host.transport().dial(address, link -> {
+        host.transport().dial(address, addressee, link -> {
             if (link == null) {
                 counters.increment(Counters.Event.DIAL_FAILURES);
                 callback.accept(null);

@@ -55,6 +55,7 @@ public final class PeerTable {
     private boolean confined;
     private boolean colorPending;
     private boolean colorConflict;
+    private @Nullable InetSocketAddress testerAddress;
     private Reachability reachability = Reachability.NONE;
 
     /** The result of the last vote if nobody has dissented since. Every lookup answer needs it. */
@@ -86,10 +87,13 @@ public final class PeerTable {
         this.queryLimiter = new QueryLimiter(host.scheduler());
     }
 
-    /** A reader answers no dial, so that no member can get a datagram from her or probe for her address. */
+    /**
+     * A reader answers no dial, so that no member can get a datagram from her or probe for her address. A confined
+     * volunteer answers only its tester's.
+     */
     public void listen() {
         if (self.role() != Role.READER) {
-            host.transport().listen(link -> {
+            host.transport().listen(dialer -> !confined || dialer.equals(testerAddress), link -> {
                 if (isAdmissible(link)) {
                     addPeer(link, false);
                 } else {
@@ -110,7 +114,18 @@ public final class PeerTable {
     /** Closes all links but {@code retainedPeers}, which must have this node's color and verified addresses. */
     public void confine(List<Peer> retainedPeers) {
         confined = true;
+        testerAddress = null;
         peers.stream().filter(peer -> !retainedPeers.contains(peer)).toList().forEach(Peer::close);
+    }
+
+    /** Lets a volunteer that has no link, and so no tunnel, join through any color. */
+    public void endConfinement() {
+        confined = false;
+    }
+
+    /** Admits dials from the node that tests this volunteer's reachability. */
+    public void admitTester(InetSocketAddress address) {
+        testerAddress = address;
     }
 
     /** Sets a reader's color. While it is {@code pending}, a seed of any color may answer her dial. */

@@ -94,6 +94,10 @@ final class Bootstrap {
         runRound();
     }
 
+    void runRoundNow() {
+        alarm.runWithin(0);
+    }
+
     /** Keeps a lost neighbor, which may be on the other side of a partition. */
     void remember(Contact contact) {
         remembered.addContact(contact);

@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.ring;
 
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,12 @@ final class ConfinedBootstrap {
 
     private static final int HEDGED_SEED_COUNT = 3;
 
+    /** In a smaller network, a volunteer's own color may have no node left that can test its reachability. */
+    private static final int MIN_CONFINED_START_NETWORK_SIZE = 64;
+
+    /** Enough for a volunteer's saved guards and the seeds of its color to answer. */
+    private static final Duration CONFINED_START_TIMEOUT = Duration.ofSeconds(15);
+
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
@@ -61,6 +68,7 @@ final class ConfinedBootstrap {
     private int openSeedDialCount;
     private @Nullable Member respondingSeed;
     private int failedRoundCount;
+    private boolean everLinked;
 
     /** {@code stateSaver} saves the node's state, and runs its argument once that is durable. */
     ConfinedBootstrap(
@@ -87,6 +95,29 @@ final class ConfinedBootstrap {
         alarm.runWithin(state.guards().isEmpty() ? Duration.ZERO : MIN_ROUND_INTERVAL);
     }
 
+    /**
+     * A volunteer that was unreachable starts confined, and repeats its test within its color. If no node of that color
+     * answers, the confinement ends and {@code onConfinementEnded} runs.
+     */
+    void startAsVolunteer(StateStore.SavedState state, Runnable onConfinementEnded) {
+        if (!state.confined() || state.sizeHistory().peak() < MIN_CONFINED_START_NETWORK_SIZE) {
+            return;
+        }
+        peers.confine(List.of());
+        alarm.runWithin(MIN_ROUND_INTERVAL);
+        host.scheduler().schedule(CONFINED_START_TIMEOUT, () -> {
+            if (!everLinked) {
+                peers.endConfinement();
+                onConfinementEnded.run();
+            }
+        });
+    }
+
+    @Nullable
+    InetSocketAddress getPendingSeed() {
+        return readerColor.getPendingSeed();
+    }
+
     @Nullable
     Seed getEntrySeed() {
         return readerColor.getEntrySeed();
@@ -103,6 +134,7 @@ final class ConfinedBootstrap {
     }
 
     void onPeerChanged(Peer peer) {
+        everLinked |= peer.isOnRing();
         if (newReader) {
             respondingSeed = peer.getMember();
         }
@@ -139,13 +171,17 @@ final class ConfinedBootstrap {
         List<Seed> identified = seeds.listEntryCandidates().stream()
                 .filter(seed -> seed.identity() != null)
                 .toList();
-        if (!readerColor.isCommitted() && openSeedDialCount == 0 && !identified.isEmpty()) {
+        if (!readerColor.isCommitted() && getPendingSeed() == null && openSeedDialCount == 0 && !identified.isEmpty()) {
             readerColor.commitToSeed(identified.get(host.random().nextInt(identified.size())));
         }
     }
 
     private void startSeedDials() {
         if (openSeedDialCount > 0) {
+            return;
+        }
+        if (getPendingSeed() instanceof InetSocketAddress pending) {
+            dialSeeds(new ArrayDeque<>(List.of(new Seed(pending, null))), 1);
             return;
         }
         List<Seed> candidates =
@@ -185,30 +221,36 @@ final class ConfinedBootstrap {
                     host.scheduler().schedule(SEED_HEDGE_DELAY, () -> dialSeeds(candidates, HEDGED_SEED_COUNT));
             openSeedDialCount++;
             respondingSeed = null;
-            readerColor.onSeedDialed();
-            dialer.dial(seed.address(), peer -> {
-                openSeedDialCount--;
-                hedge.cancel();
-                if (peer == null && newReader && seed.identity() != null && retriedSeeds.add(seed)) {
-                    // A handshake can time out on a lossy link, and the next round waits for the dials to dead seeds.
-                    candidates.addLast(seed);
-                }
-                Member responder = peer != null ? peer.getMember() : respondingSeed;
-                if (seed.identity() == null && responder != null && isOtherColor(responder)) {
-                    // No invite gives the color of an added seed, so this needs no signed address.
-                    candidates.clear();
-                    readerColor.stopReading(new Seed(seed.address(), Seed.Identity.of(responder)));
-                } else if (peer != null) {
-                    candidates.clear();
-                    onSeedLinked(new Seed(seed.address(), Seed.Identity.of(peer.getMember())), peer);
-                } else if (!readerColor.isCommitted() && respondingSeed != null) {
-                    // The link closed before the seed's status arrived, but the seed was not silent.
-                    candidates.clear();
-                    readerColor.commitToSeed(new Seed(seed.address(), Seed.Identity.of(respondingSeed)));
-                } else {
-                    dialSeeds(candidates, 1);
-                }
-            });
+            readerColor.prepareSeedDial(
+                    seed,
+                    addressee -> dialer.dial(seed.address(), addressee, peer -> {
+                        hedge.cancel();
+                        onSeedDialEnded(seed, peer, candidates);
+                    }));
+        }
+    }
+
+    private void onSeedDialEnded(Seed seed, @Nullable Peer peer, Deque<Seed> candidates) {
+        openSeedDialCount--;
+        readerColor.onSeedDialEnded(seed);
+        if (peer == null && newReader && seed.identity() != null && retriedSeeds.add(seed)) {
+            // A handshake can time out on a lossy link, and the next round waits for the dials to dead seeds.
+            candidates.addLast(seed);
+        }
+        Member responder = peer != null ? peer.getMember() : respondingSeed;
+        if (seed.identity() == null && responder != null && isOtherColor(responder)) {
+            // No invite gives the color of an added seed, so this needs no signed address.
+            candidates.clear();
+            readerColor.stopReading(new Seed(seed.address(), Seed.Identity.of(responder)));
+        } else if (peer != null) {
+            candidates.clear();
+            onSeedLinked(new Seed(seed.address(), Seed.Identity.of(peer.getMember())), peer);
+        } else if (!readerColor.isCommitted() && respondingSeed != null) {
+            // The link closed before the seed's status arrived, but the seed was not silent.
+            candidates.clear();
+            readerColor.commitToSeed(new Seed(seed.address(), Seed.Identity.of(respondingSeed)));
+        } else {
+            dialSeeds(candidates, 1);
         }
     }
 

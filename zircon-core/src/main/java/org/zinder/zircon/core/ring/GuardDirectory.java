@@ -42,8 +42,12 @@ public final class GuardDirectory {
      * @param firstHop null for any peer
      */
     public void lookUpCandidates(@Nullable Peer firstHop, Consumer<List<SignedContact>> callback) {
+        lookUpCandidates(firstHop, host.random().nextLong(), callback);
+    }
+
+    public void lookUpCandidates(@Nullable Peer firstHop, long location, Consumer<List<SignedContact>> callback) {
         Color color = peers.getSelf().color();
-        Operation lookup = new Operation.GuardLookup(host.random().nextLong(), color);
+        Operation lookup = new Operation.GuardLookup(location, color);
         Consumer<Answer> answerCallback = answer -> {
             List<SignedContact> candidates =
                     new ArrayList<>(answer instanceof Answer.SignedContacts signed ? signed.contacts() : List.of());

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.ContactNotice;
@@ -16,12 +17,14 @@ import org.zinder.zircon.core.support.Alarm;
 /**
  * Signs this node's public address and gives it to its ring neighbors. A member that forwards this node's datagrams, or
  * lies about their source, must not get its own address signed. So only peers that are linked at the address which they
- * state themselves have a vote, and one vote is not enough.
+ * state themselves have a vote, and one vote is not enough. Joiners that one member forwards appear at its IP address and
+ * could confirm each other, so a peer at the IP address for which it votes counts only if no port is translated.
  */
 final class OwnContact {
     private static final int MIN_VOTE_COUNT = 2;
 
     private final Cryptography cryptography;
+    private final Transport transport;
     private final PeerTable peers;
     private final Alarm updateAlarm;
     private @Nullable ContactNotice notice;
@@ -29,6 +32,7 @@ final class OwnContact {
 
     OwnContact(Host host, PeerTable peers) {
         this.cryptography = host.cryptography();
+        this.transport = host.transport();
         this.peers = peers;
         this.updateAlarm = new Alarm(host.scheduler(), this::updateNotice);
     }
@@ -73,12 +77,18 @@ final class OwnContact {
         peers.getPeers().forEach(peer -> peer.sendContactNoticeIfNeeded(current));
     }
 
+    /** Nodes that share a machine see each other at the ports of their sockets. */
+    private boolean mayBeForwarded(InetSocketAddress voter, InetSocketAddress observed) {
+        return voter.getAddress().equals(observed.getAddress()) && observed.getPort() != transport.getLocalPort();
+    }
+
     private @Nullable InetSocketAddress findConfirmedAddress() {
         List<InetSocketAddress> votes = new ArrayList<>();
         for (Peer peer : peers.getRoutingTable().getPeers()) {
             if (peer.getContactNotice() instanceof ContactNotice stated
                     && stated.address().equals(peer.getContact().address())
-                    && peer.getStatus() instanceof PeerStatus status) {
+                    && peer.getStatus() instanceof PeerStatus status
+                    && !mayBeForwarded(stated.address(), status.observedAddress())) {
                 votes.add(status.observedAddress());
             }
         }

@@ -135,7 +135,7 @@ final class ReachabilityCheck {
         if (result == TesterSelector.Failure.NO_UNCONTACTED_NODE
                 && !peers.isOnRing()
                 && ++untestedRoundCount >= MAX_UNTESTED_ROUNDS) {
-            boolean untested = verifiedAddress == null;
+            boolean untested = verifiedAddress == null && !peers.isConfined();
             setReachability(
                     untested ? Reachability.DIRECT : Reachability.NONE,
                     !untested && (unreachable || !host.transport().isOverloaded()));
@@ -154,6 +154,7 @@ final class ReachabilityCheck {
         }
         Test test = new Test(tester.contact(), nextTest, own.address());
         openTest = test;
+        peers.admitTester(tester.contact().address());
         testers.requestDialBack(tester, own, answer -> {
             if (!test.equals(openTest)) {
                 return;

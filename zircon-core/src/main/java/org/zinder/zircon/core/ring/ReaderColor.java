@@ -1,10 +1,12 @@
 package org.zinder.zircon.core.ring;
 
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.Seed;
 
 /**
@@ -15,6 +17,8 @@ final class ReaderColor {
     private final PeerTable peers;
     private final Consumer<Runnable> stateSaver;
     private @Nullable Seed entrySeed;
+    private @Nullable InetSocketAddress pendingSeed;
+    private @Nullable Runnable deferredDial;
     private boolean committed = true;
     private boolean committedBeforeStart = true;
     private int seedDialCount;
@@ -27,6 +31,7 @@ final class ReaderColor {
 
     void restoreState(StateStore.SavedState state, boolean hasJoined) {
         entrySeed = state.entrySeed();
+        pendingSeed = state.pendingSeed();
         committed = hasJoined || entrySeed != null;
         committedBeforeStart = committed;
         peers.setReaderColor(state.color(), !committed);
@@ -55,15 +60,49 @@ final class ReaderColor {
     /** Runs {@code onDurable} once the state is on disk, unless the entry seed has changed by then. */
     void saveState(Runnable onDurable) {
         Seed savedSeed = entrySeed;
+        Runnable savedDial = deferredDial;
         stateSaver.accept(() -> {
+            // Any later save starts the dial, if the first one failed.
+            if (savedDial != null && savedDial.equals(deferredDial)) {
+                deferredDial = null;
+                savedDial.run();
+            }
             if (Objects.equals(savedSeed, entrySeed)) {
                 onDurable.run();
             }
         });
     }
 
-    void onSeedDialed() {
+    /** A seed of unknown color that may have the reader's address. She dials no other until that dial has ended. */
+    @Nullable
+    InetSocketAddress getPendingSeed() {
+        return pendingSeed;
+    }
+
+    /**
+     * Runs {@code dial} with the members that may answer at {@code seed}. Her very first dial admits any color, since she
+     * can still take it. The address of a seed of unknown color is on disk first, because the process may end at any time.
+     */
+    void prepareSeedDial(Seed seed, Consumer<Addressee> dial) {
         seedDialCount++;
+        if (seed.identity() instanceof Seed.Identity identity) {
+            dial.accept(isFirstDial() ? Addressee.ANY_MEMBER : new Addressee.OfColor(identity.color()));
+        } else {
+            pendingSeed = seed.address();
+            deferredDial = () -> dial.accept(Addressee.ANY_MEMBER);
+            saveState(() -> {});
+        }
+    }
+
+    /** The next save records this together with the dial's result. */
+    void onSeedDialEnded(Seed seed) {
+        if (seed.identity() == null) {
+            pendingSeed = null;
+        }
+    }
+
+    private boolean isFirstDial() {
+        return !committedBeforeStart && seedDialCount == 1;
     }
 
     /**
@@ -71,7 +110,7 @@ final class ReaderColor {
      * takes its color if that was her only dial. Otherwise two colors may have her address, and she stops reading.
      */
     void onOtherColorProved(Seed seed) {
-        if (!committedBeforeStart && seedDialCount == 1) {
+        if (isFirstDial()) {
             commitToSeed(seed);
         } else {
             stopReading(seed);

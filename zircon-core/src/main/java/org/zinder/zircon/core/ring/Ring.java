@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.ring;
 
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.routing.Router;
@@ -69,10 +71,14 @@ public final class Ring implements RingView {
     }
 
     public void start(StateStore.SavedState state) {
-        if (peers.isConfined()) {
+        if (peers.getSelf().role() == Role.READER) {
             confinedBootstrap.startAsReader(state);
         } else {
-            bootstrap.start(state.knownPeers());
+            confinedBootstrap.startAsVolunteer(state, bootstrap::runRoundNow);
+            Stream<Contact> guards = state.guards().stream()
+                    .map(StateStore.SavedGuard::contact)
+                    .filter(guard -> !guard.needsHolePunch());
+            bootstrap.start(Stream.concat(guards, state.knownPeers().stream()).toList());
         }
     }
 
@@ -105,6 +111,10 @@ public final class Ring implements RingView {
         return confinedBootstrap.getEntrySeed();
     }
 
+    public @Nullable InetSocketAddress getPendingSeed() {
+        return confinedBootstrap.getPendingSeed();
+    }
+
     /** The ring neighbors and this node. */
     public Answer.Contacts listContacts() {
         return ringLinks.listContacts();
@@ -116,11 +126,13 @@ public final class Ring implements RingView {
 
     /** Nodes to join through after a restart. They are chosen for routing, never for a request. */
     public List<Contact> listKnownPeers() {
-        if (peers.isConfined()) {
-            return confinedBootstrap.listVerified();
+        Stream<Contact> current = peers.isConfined()
+                ? confinedBootstrap.listVerified().stream()
+                : peers.getRoutingTable().getPeers().stream().map(Peer::getContact);
+        if (peers.getSelf().role() == Role.READER) {
+            return current.toList();
         }
-        Stream<Contact> routable = peers.getRoutingTable().getPeers().stream().map(Peer::getContact);
-        return Stream.concat(routable, bootstrap.getRemembered().stream())
+        return Stream.concat(current, bootstrap.getRemembered().stream())
                 .filter(contact -> !contact.needsHolePunch())
                 .distinct()
                 .limit(KnownPeers.MAX_COUNT)

@@ -51,6 +51,19 @@ final class GuardSampler implements GuardSource {
         });
     }
 
+    /** The low bits of the location are random, so the lookup looks like that of a draw. */
+    @Override
+    public void checkListed(Contact contact, Consumer<Boolean> callback) {
+        long location = contact.getLocation() ^ Integer.toUnsignedLong(random.nextInt());
+        directory.lookUpCandidates(
+                null,
+                location,
+                candidates -> callback.accept(candidates.stream()
+                        .map(SignedContact::contact)
+                        .anyMatch(listed -> listed.id().equals(contact.id())
+                                && listed.address().equals(contact.address()))));
+    }
+
     /**
      * Bounds the clients of a guard. The bound is relative, so it leaves half of the candidates however the loads are
      * inflated, and it applies to new clients only, so it moves nobody.

@@ -40,6 +40,9 @@ final class GuardSet {
 
     private static final Duration NO_MAX_RETRY_DELAY = Duration.ofDays(1);
 
+    /** Enough for the other guards, the seeds and the known peers to answer. */
+    private static final Duration UNCHECKED_DIAL_DELAY = Duration.ofSeconds(10);
+
     /** A dial takes two round trips. After these and the slack, later entries are dialed beside it. */
     private static final int LATE_ROUND_TRIPS = 3;
 
@@ -66,6 +69,7 @@ final class GuardSet {
     private boolean online;
 
     private long onlineSinceNanos;
+    private long lastOnlineAtNanos;
 
     /** {@code changeListener} runs after a change of the linked guards or of the sample's members. */
     GuardSet(Host host, PeerTable peers, Dialer dialer, GuardSource source, Runnable changeListener) {
@@ -89,13 +93,21 @@ final class GuardSet {
 
     void start() {
         started = true;
+        lastOnlineAtNanos = host.scheduler().getNanoTime();
         retrySoon();
     }
 
     List<StateStore.SavedGuard> listSample() {
         return sample.stream()
-                .map(guard -> new StateStore.SavedGuard(guard.getContact(), guard.getFailureCount()))
+                .map(guard -> new StateStore.SavedGuard(guard.getContact(), getSavedFailureCount(guard)))
                 .toList();
+    }
+
+    /** A reader's command may end before a dial counts as failed, and her next one must not repeat it unchecked. */
+    private int getSavedFailureCount(SampledGuard guard) {
+        boolean late =
+                peers.getSelf().role() == Role.READER && online && guard.isDialing() && getNanosUntilLate(guard) <= 0;
+        return Math.max(guard.getFailureCount(), late ? 1 : 0);
     }
 
     /** At most {@link #TARGET_COUNT} peers. */
@@ -110,6 +122,7 @@ final class GuardSet {
             sample.forEach(SampledGuard::resetBackoff);
             retrySoon();
         } else if (!peer.isOnRing()) {
+            lastOnlineAtNanos = online ? host.scheduler().getNanoTime() : lastOnlineAtNanos;
             online = peers.getPeers().stream().anyMatch(Peer::isOnRing);
             if (linked.contains(peer)) {
                 updateLinked();
@@ -180,7 +193,7 @@ final class GuardSet {
             if (guard.getPeer() == null
                     && !guard.isDialing()
                     && !scheduleIfPending(guard.getRetryWaitNanos(maxRetryDelay))) {
-                dialGuard(guard);
+                checkAndDialGuard(guard);
             }
             if (guard.getPeer() != null
                     || (guard.isDialing()
@@ -218,6 +231,31 @@ final class GuardSet {
             alarm.runWithin(waitNanos);
         }
         return waitNanos > 0;
+    }
+
+    /**
+     * A member of another color may have taken over the address of a guard that has failed. So a confined node sends
+     * nothing there until a lookup lists the guard again ({@code unlinkable}), unless no node answers that it could ask.
+     */
+    private void checkAndDialGuard(SampledGuard guard) {
+        if (!peers.isConfined() || guard.getFailureCount() == 0) {
+            dialGuard(guard);
+        } else if (online) {
+            guard.onDialStarted();
+            source.checkListed(guard.getContact(), listed -> {
+                if (listed) {
+                    dialGuard(guard);
+                } else {
+                    guard.onDialEnded(null);
+                    guard.countFailure();
+                    alarm.runWithin(0);
+                }
+            });
+        } else if (!scheduleIfPending(lastOnlineAtNanos
+                + UNCHECKED_DIAL_DELAY.toNanos()
+                - host.scheduler().getNanoTime())) {
+            dialGuard(guard);
+        }
     }
 
     private void dialGuard(SampledGuard guard) {

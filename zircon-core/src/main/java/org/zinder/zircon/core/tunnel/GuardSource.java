@@ -20,4 +20,7 @@ interface GuardSource {
             boolean appliesLoadBound,
             Predicate<Contact> filter,
             Consumer<@Nullable Contact> callback);
+
+    /** Calls back, never inside this call, with whether a lookup lists {@code contact} at its address. */
+    void checkListed(Contact contact, Consumer<Boolean> callback);
 }

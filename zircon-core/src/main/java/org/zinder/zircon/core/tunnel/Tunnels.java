@@ -117,14 +117,24 @@ public final class Tunnels {
     public void onReachabilityTested(boolean isUnreachable) {
         unreachable = isUnreachable;
         if (wasOnRing && !peers.isOnRing()) {
-            paused = true;
-            pauseAlarm.cancel();
-            pauseAlarm.runWithin(PAUSE_AFTER_RING_DEPARTURE);
+            pauseAfterRingDeparture();
             listener.onRingLeft();
         }
         wasOnRing = peers.isOnRing();
         guards.start();
         onGuardsChanged();
+    }
+
+    /** Without a ring position, this node opens no tunnel until its former neighbors have stopped naming it. */
+    public void pauseAfterRingDeparture() {
+        paused = true;
+        pauseAlarm.cancel();
+        pauseAlarm.runWithin(PAUSE_AFTER_RING_DEPARTURE);
+    }
+
+    /** Whether this node is a volunteer that may read without a ring position. */
+    public boolean isConfinedVolunteer() {
+        return peers.getSelf().role() != Role.READER && peers.isConfined() && !paused;
     }
 
     public List<StateStore.SavedGuard> listGuardSample() {

@@ -26,6 +26,7 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
@@ -122,10 +123,10 @@ public final class LinkFixture {
 
     private final class StubTransport implements Transport {
         @Override
-        public void listen(Consumer<Link> acceptor) {}
+        public void listen(Predicate<InetSocketAddress> dialerFilter, Consumer<Link> acceptor) {}
 
         @Override
-        public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
+        public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback) {
             Member member = offlineAddresses.contains(address) ? null : membersByAddress.get(address);
             scheduler.schedule(
                     ROUND_TRIP, () -> callback.accept(member == null ? null : new StubLink(member, address)));

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,8 +23,9 @@ import org.zinder.zircon.core.model.SignedContact;
 class GuardSetTest {
     private final LinkFixture fixture = new LinkFixture();
     private final List<Contact> drawn = new ArrayList<>();
-    private final GuardSet guards = new GuardSet(
-            fixture.host, fixture.peers, fixture.dialer, (_, _, _, callback) -> drawGuard(callback), () -> {});
+    private final List<Contact> listed = new ArrayList<>();
+    private final GuardSet guards =
+            new GuardSet(fixture.host, fixture.peers, fixture.dialer, new StubSource(), () -> {});
 
     @BeforeEach
     void subscribeToPeers() {
@@ -104,6 +106,34 @@ class GuardSetTest {
     }
 
     @Test
+    void confinedNodeDialsAFailedGuardOnlyOnceALookupListsIt() {
+        fixture.peers.confine(List.of());
+        Contact failed = fixture.addRemoteNode(Color.RED);
+        guards.loadSample(List.of(
+                new StateStore.SavedGuard(failed, 1), new StateStore.SavedGuard(fixture.addRemoteNode(Color.RED), 0)));
+        guards.start();
+
+        fixture.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.dialer.hasRecentlyContacted(failed.address())).isFalse();
+
+        listed.add(failed);
+        fixture.scheduler.runFor(Duration.ofHours(1));
+        assertThat(listLinked()).startsWith(failed);
+    }
+
+    @Test
+    void confinedNodeDialsAFailedGuardIfNoOtherNodeAnswers() {
+        fixture.peers.confine(List.of());
+        Contact failed = fixture.addRemoteNode(Color.RED);
+        guards.loadSample(List.of(new StateStore.SavedGuard(failed, 1)));
+        guards.start();
+
+        fixture.scheduler.runFor(Duration.ofSeconds(11));
+
+        assertThat(listLinked()).startsWith(failed);
+    }
+
+    @Test
     void loadBoundOmitsOutliersAndNeverMoreThanHalfOfTheCandidates() {
         assertThat(listRetainedLoads(0, 2, 0, 0, 1)).containsExactly(0, 0, 0);
         assertThat(listRetainedLoads(1, 2, 3, 4, 5, 6, 7, 8)).containsExactly(1, 2, 3, 4);
@@ -121,10 +151,19 @@ class GuardSetTest {
                 .toList();
     }
 
-    private void drawGuard(Consumer<Contact> callback) {
-        Contact contact = fixture.addRemoteNode(Color.RED);
-        drawn.add(contact);
-        fixture.scheduler.schedule(0, () -> callback.accept(contact));
+    private final class StubSource implements GuardSource {
+        @Override
+        public void drawGuard(
+                Peer firstHop, boolean appliesLoadBound, Predicate<Contact> filter, Consumer<Contact> callback) {
+            Contact contact = fixture.addRemoteNode(Color.RED);
+            drawn.add(contact);
+            fixture.scheduler.schedule(0, () -> callback.accept(contact));
+        }
+
+        @Override
+        public void checkListed(Contact contact, Consumer<Boolean> callback) {
+            fixture.scheduler.schedule(0, () -> callback.accept(listed.contains(contact)));
+        }
     }
 
     private void goOnline() {

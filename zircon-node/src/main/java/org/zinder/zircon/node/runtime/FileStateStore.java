@@ -82,6 +82,9 @@ final class FileStateStore implements StateStore, AutoCloseable {
             fields.putIfAbsent("bulletin", fields.stringNode(""));
             fields.putIfAbsent("entrySeeds", fields.arrayNode());
             fields.putIfAbsent("guardFailureCounts", fields.arrayNode());
+            // Release 0.2.0 wrote neither of these.
+            fields.putIfAbsent("pendingSeed", fields.stringNode(""));
+            fields.putIfAbsent("confined", fields.booleanNode(false));
             return JSON.treeToValue(fields, StoredState.class).toSavedState();
         } catch (JacksonException | IllegalArgumentException exception) {
             throw createDamageError(file, exception);
@@ -163,7 +166,9 @@ final class FileStateStore implements StateStore, AutoCloseable {
             List<StoredSeed> entrySeeds,
             List<StoredContact> guards,
             List<Integer> guardFailureCounts,
-            List<StoredContact> knownPeers) {
+            List<StoredContact> knownPeers,
+            String pendingSeed,
+            boolean confined) {
         static StoredState from(SavedState state) {
             return new StoredState(
                     state.color().getIndex(),
@@ -178,7 +183,9 @@ final class FileStateStore implements StateStore, AutoCloseable {
                             .map(guard -> StoredContact.from(guard.contact()))
                             .toList(),
                     state.guards().stream().map(SavedGuard::failureCount).toList(),
-                    state.knownPeers().stream().map(StoredContact::from).toList());
+                    state.knownPeers().stream().map(StoredContact::from).toList(),
+                    state.pendingSeed() instanceof InetSocketAddress address ? Addresses.format(address) : "",
+                    state.confined());
         }
 
         private SavedGuard toSavedGuard(int index) {
@@ -199,7 +206,9 @@ final class FileStateStore implements StateStore, AutoCloseable {
                             requireNonNegative("networkSizeEpoch", networkSizeEpoch),
                             requireNonNegative("networkSizePeak", networkSizePeak),
                             requireNonNegative("networkSizeMaximum", networkSizeMaximum)),
-                    bulletin.isEmpty() ? null : Opaque.of(Base64.getDecoder().decode(bulletin)));
+                    bulletin.isEmpty() ? null : Opaque.of(Base64.getDecoder().decode(bulletin)),
+                    pendingSeed.isEmpty() ? null : Addresses.parseUnresolved(pendingSeed),
+                    confined);
         }
     }
 

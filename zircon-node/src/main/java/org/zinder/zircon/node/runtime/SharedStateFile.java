@@ -79,7 +79,9 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
                             merged,
                             state.knownPeers(),
                             state.sizeHistory(),
-                            state.bulletin()));
+                            state.bulletin(),
+                            state.pendingSeed(),
+                            false));
         } finally {
             releaseLockIfJoined();
         }

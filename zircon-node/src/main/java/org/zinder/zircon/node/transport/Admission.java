@@ -6,12 +6,17 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.LinkedHashSet;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.zinder.zircon.core.model.Addressee;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.NodeId;
 
 /**
  * Proves in a dialer's first datagram that it holds an invite. The destination id of its Initial packets is the
- * acceptor's id followed by a MAC under the network's admission secret. Other datagrams never reach the QUIC codec.
+ * acceptor's id followed by a MAC of that id and the {@link Addressee} under the network's admission secret.
+ * Other datagrams never reach the QUIC codec.
  */
 final class Admission {
     private static final String MAC_ALGORITHM = "HmacSHA256";
@@ -22,9 +27,11 @@ final class Admission {
     private static final int MAX_REMEMBERED_IDS = 2048;
 
     private final Mac mac;
+    private final List<Addressee> ownAddressees;
     private final LinkedHashSet<Long> admittedIds = new LinkedHashSet<>();
 
-    Admission(byte[] admissionSecret) {
+    Admission(byte[] admissionSecret, List<Addressee> ownAddressees) {
+        this.ownAddressees = ownAddressees;
         try {
             mac = Mac.getInstance(MAC_ALGORITHM);
             mac.init(new SecretKeySpec(admissionSecret, MAC_ALGORITHM));
@@ -33,8 +40,9 @@ final class Admission {
         }
     }
 
-    byte[] createInitialId(long acceptorId) {
-        byte[] digest = mac.doFinal(ConnectionIds.encode(acceptorId).array());
+    byte[] createInitialId(long acceptorId, Addressee addressee) {
+        mac.update(ConnectionIds.encode(acceptorId).array());
+        byte[] digest = mac.doFinal(encodeAddressee(addressee));
         return ByteBuffer.allocate(INITIAL_ID_BYTES)
                 .putLong(acceptorId)
                 .put(digest, 0, INITIAL_ID_BYTES - ConnectionIds.LENGTH_BYTES)
@@ -48,9 +56,26 @@ final class Admission {
                 && !ConnectionIds.isDialer(acceptorId)
                 && (datagram.getByte(datagram.readerIndex()) & PACKET_TYPE_MASK) == INITIAL_PACKET_TYPE
                 && datagram.getByte(idIndex - 1) == INITIAL_ID_BYTES
-                && MessageDigest.isEqual(
-                        createInitialId(acceptorId), ByteBufUtil.getBytes(datagram, idIndex, INITIAL_ID_BYTES))
+                && isOwnInitialId(ByteBufUtil.getBytes(datagram, idIndex, INITIAL_ID_BYTES), acceptorId)
                 && !admittedIds.contains(acceptorId);
+    }
+
+    private boolean isOwnInitialId(byte[] initialId, long acceptorId) {
+        return ownAddressees.stream()
+                .anyMatch(addressee -> MessageDigest.isEqual(createInitialId(acceptorId, addressee), initialId));
+    }
+
+    /** The length tells the kinds apart. */
+    private static byte[] encodeAddressee(Addressee addressee) {
+        return switch (addressee) {
+            case Addressee.AnyMember _ -> new byte[0];
+            case Addressee.OfColor(Color color) -> new byte[] {(byte) color.getIndex()};
+            case Addressee.WithId(NodeId id) ->
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(id.location())
+                        .putLong(id.suffix())
+                        .array();
+        };
     }
 
     void recordAdmission(long acceptorId) {

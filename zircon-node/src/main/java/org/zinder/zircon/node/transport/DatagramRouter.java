@@ -7,10 +7,12 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.quic.QuicChannel;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.link.HandshakeLimiter;
@@ -34,6 +36,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     private final ParityDecoder parityDecoder = new ParityDecoder();
     private final Map<Long, HandshakeListener> expectedListenersById = new HashMap<>();
     private @Nullable HandshakeListener acceptor;
+    private Predicate<InetSocketAddress> dialerFilter = _ -> true;
     private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(System.nanoTime());
     private int batchAdmissionCount;
 
@@ -48,7 +51,8 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         this.codecs = codecs;
     }
 
-    void setAcceptor(HandshakeListener newAcceptor) {
+    void setAcceptor(Predicate<InetSocketAddress> newDialerFilter, HandshakeListener newAcceptor) {
+        dialerFilter = newDialerFilter;
         acceptor = newAcceptor;
     }
 
@@ -106,6 +110,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
         HandshakeListener currentAcceptor = acceptor;
         if (currentAcceptor == null
                 || batchAdmissionCount >= MAX_ADMISSIONS_PER_BATCH
+                || !(expectedListenersById.containsKey(id) || dialerFilter.test(packet.sender()))
                 || !admission.isValidInitial(packet.content(), id)
                 || !linkContext.connections().canAccept(packet.sender())
                 || !handshakeLimiter.tryAdmit(

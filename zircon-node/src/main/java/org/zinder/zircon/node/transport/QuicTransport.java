@@ -20,10 +20,12 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.node.identity.Credentials;
 
 /**
@@ -56,7 +58,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
         this.localAddress = (InetSocketAddress) socket.localAddress();
         this.eventLoop = socket.eventLoop();
         this.connector = new SocketConnector(options.maxConnectionAge());
-        this.admission = new Admission(credentials.getAdmissionSecret());
+        this.admission =
+                new Admission(credentials.getAdmissionSecret(), Addressee.listMatching(credentials.getMember()));
         ChannelPipeline pipeline = socket.pipeline();
         options.datagramHandlers().forEach(pipeline::addLast);
         pipeline.addLast(new ChannelInboundHandlerAdapter());
@@ -148,8 +151,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     @Override
-    public void listen(Consumer<Link> acceptor) {
-        router.setAcceptor(QuicLink.createOpener(linkContext, connector, link -> {
+    public void listen(Predicate<InetSocketAddress> dialerFilter, Consumer<Link> acceptor) {
+        router.setAcceptor(dialerFilter, QuicLink.createOpener(linkContext, connector, link -> {
             if (link != null) {
                 acceptor.accept(link);
             }
@@ -157,8 +160,17 @@ public final class QuicTransport implements Transport, AutoCloseable {
     }
 
     @Override
-    public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
-        connector.dial(connector.createDialerId(), address, QuicLink.createOpener(linkContext, connector, callback));
+    public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback) {
+        startDial(
+                connector.createDialerId(),
+                address,
+                addressee,
+                QuicLink.createOpener(linkContext, connector, callback));
+    }
+
+    @Override
+    public int getLocalPort() {
+        return localAddress.getPort();
     }
 
     @Override
@@ -231,7 +243,12 @@ public final class QuicTransport implements Transport, AutoCloseable {
         }
     }
 
-    private void connect(ConnectionHandler handler, InetSocketAddress address) {
+    private void startDial(long id, InetSocketAddress address, Addressee addressee, HandshakeListener listener) {
+        ConnectionHandler handler = new ConnectionHandler(linkContext, id, address, listener);
+        resolve(address, resolved -> connect(handler, resolved, addressee));
+    }
+
+    private void connect(ConnectionHandler handler, InetSocketAddress address, Addressee addressee) {
         Connection connection = handler.connection;
         if (connection.isClosed() || address.isUnresolved() || !socket.isOpen() || !connections.canDial()) {
             connection.close("the address is unresolved, the socket is closed or MAX_OUTBOUND_LINKS is reached");
@@ -242,7 +259,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 .remoteAddress(address)
                 .localConnectionAddress(new QuicConnectionAddress(ConnectionIds.encode(connection.getId())))
                 .remoteConnectionAddress(new QuicConnectionAddress(
-                        admission.createInitialId(ConnectionIds.getPeerId(connection.getId()))))
+                        admission.createInitialId(ConnectionIds.getPeerId(connection.getId()), addressee)))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
                 .streamHandler(StreamReader.INITIALIZER)
                 .handler(new ChannelInitializer<QuicChannel>() {
@@ -293,8 +310,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
         @Override
         public void dial(long id, InetSocketAddress address, HandshakeListener listener) {
-            ConnectionHandler handler = new ConnectionHandler(linkContext, id, address, listener);
-            resolve(address, resolved -> connect(handler, resolved));
+            startDial(id, address, Addressee.ANY_MEMBER, listener);
         }
 
         @Override

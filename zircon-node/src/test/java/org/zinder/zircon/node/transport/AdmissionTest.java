@@ -32,6 +32,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.model.Addressee;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.node.identity.Credentials;
 import org.zinder.zircon.node.identity.ForgedCredentials;
 import org.zinder.zircon.node.transport.TestNetwork.Node;
@@ -39,6 +43,7 @@ import org.zinder.zircon.node.transport.TestNetwork.Node;
 class AdmissionTest {
     private static final long ACCEPTOR_ID = 0x0102030405060700L;
     private static final int FORGED_BYTES = 777;
+    private static final List<Addressee> ANY_MEMBER_ONLY = List.of(Addressee.ANY_MEMBER);
 
     private final TestNetwork network = new TestNetwork();
 
@@ -49,15 +54,17 @@ class AdmissionTest {
 
     @Test
     void initialIdMatchesTheFixture() {
-        assertThat(HexFormat.of().formatHex(new Admission(new byte[32]).createInitialId(ACCEPTOR_ID)))
+        assertThat(HexFormat.of()
+                        .formatHex(new Admission(new byte[32], ANY_MEMBER_ONLY)
+                                .createInitialId(ACCEPTOR_ID, Addressee.ANY_MEMBER)))
                 .isEqualTo("0102030405060700e469bf748d5e967dbada565d");
     }
 
     @Test
     void initialIsAdmittedOnceAndOnlyUnderTheNetworksSecret() {
-        Admission admission = new Admission(new byte[32]);
-        ByteBuf initial = createInitial(1, admission.createInitialId(ACCEPTOR_ID));
-        assertThat(new Admission(new byte[] {1}).isValidInitial(initial, ACCEPTOR_ID))
+        Admission admission = new Admission(new byte[32], ANY_MEMBER_ONLY);
+        ByteBuf initial = createInitial(1, admission.createInitialId(ACCEPTOR_ID, Addressee.ANY_MEMBER));
+        assertThat(new Admission(new byte[] {1}, ANY_MEMBER_ONLY).isValidInitial(initial, ACCEPTOR_ID))
                 .isFalse();
         assertThat(admission.isValidInitial(initial.slice(0, 1199), ACCEPTOR_ID))
                 .isFalse();
@@ -71,7 +78,8 @@ class AdmissionTest {
         Set<InetSocketAddress> recipients = Collections.synchronizedSet(new HashSet<>());
         Node acceptor = network.startNode(createRecipientRecorder(recipients));
         InetSocketAddress address = acceptor.transport().getLocalAddress();
-        byte[] validId = new Admission(acceptor.credentials().getAdmissionSecret()).createInitialId(ACCEPTOR_ID);
+        byte[] validId = new Admission(acceptor.credentials().getAdmissionSecret(), ANY_MEMBER_ONLY)
+                .createInitialId(ACCEPTOR_ID, Addressee.ANY_MEMBER);
         Random random = new Random(1);
         try (DatagramSocket stranger = new DatagramSocket(TestNetwork.ANY_PORT);
                 TestNetwork otherNetwork = new TestNetwork()) {
@@ -90,6 +98,33 @@ class AdmissionTest {
         network.connect(member, acceptor);
         take(acceptor.accepted());
         assertThat(Set.copyOf(recipients)).containsExactly(member.transport().getLocalAddress());
+    }
+
+    @Test
+    void dialForAnotherMemberOrFromARejectedAddressGetsNoReply() throws Exception {
+        Set<InetSocketAddress> recipients = Collections.synchronizedSet(new HashSet<>());
+        Node acceptor = network.startNode(createRecipientRecorder(recipients));
+        InetSocketAddress address = acceptor.transport().getLocalAddress();
+        Member member = acceptor.credentials().getMember();
+        Node misdirected = network.startNode();
+        Node rejected = network.startNode();
+        Node admitted = network.startNode();
+        Color otherColor = Color.ALL.get((member.color().getIndex() + 1) % Color.COUNT);
+        BlockingQueue<Boolean> results = new LinkedBlockingQueue<>();
+
+        network.run(() -> {
+            acceptor.transport()
+                    .listen(dialer -> !dialer.equals(rejected.transport().getLocalAddress()), _ -> {});
+            misdirected.transport().dial(address, new Addressee.OfColor(otherColor), _ -> {});
+            misdirected.transport().dial(address, new Addressee.WithId(new NodeId(1, 2)), _ -> {});
+            rejected.transport().dial(address, _ -> {});
+        });
+        for (Addressee addressee : Addressee.listMatching(member)) {
+            network.run(() -> admitted.transport().dial(address, addressee, link -> results.add(link != null)));
+            assertThat(take(results)).isTrue();
+        }
+
+        assertThat(Set.copyOf(recipients)).containsExactly(admitted.transport().getLocalAddress());
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 import org.zinder.zircon.node.fuzz.FuzzTarget;
 
@@ -18,8 +19,8 @@ class DatagramFuzzTest implements FuzzTarget {
     private static final long ACCEPTOR_ID = 0x0102030405060700L;
     private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
 
-    private final Admission admission = new Admission(new byte[32]);
-    private final byte[] initialId = admission.createInitialId(ACCEPTOR_ID);
+    private final Admission admission = new Admission(new byte[32], List.of(Addressee.ANY_MEMBER));
+    private final byte[] initialId = admission.createInitialId(ACCEPTOR_ID, Addressee.ANY_MEMBER);
 
     @Override
     public List<byte[]> createSeeds() {

@@ -18,6 +18,7 @@ import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
@@ -81,13 +82,19 @@ public final class HostTap {
 
     private final class TappedTransport implements Transport {
         @Override
-        public void listen(Consumer<Link> acceptor) {
-            host.transport().listen(link -> acceptor.accept(new TappedLink(link)));
+        public void listen(Predicate<InetSocketAddress> dialerFilter, Consumer<Link> acceptor) {
+            host.transport().listen(dialerFilter, link -> acceptor.accept(new TappedLink(link)));
         }
 
         @Override
-        public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
-            host.transport().dial(address, link -> callback.accept(link == null ? null : new TappedLink(link)));
+        public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback) {
+            host.transport()
+                    .dial(address, addressee, link -> callback.accept(link == null ? null : new TappedLink(link)));
+        }
+
+        @Override
+        public int getLocalPort() {
+            return host.transport().getLocalPort();
         }
 
         @Override

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.node.transport.ParityPolicy;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 import org.zinder.zircon.testbed.simulation.engine.Event;
@@ -46,10 +47,14 @@ final class Dial extends Event {
     }
 
     /** Starts a dial. {@code target} is null if no node has the dialed address. */
-    static void start(NodeProcess dialer, @Nullable SimulatedNode target, Consumer<@Nullable Link> callback) {
+    static void start(
+            NodeProcess dialer,
+            @Nullable SimulatedNode target,
+            Addressee addressee,
+            Consumer<@Nullable Link> callback) {
         dialer.shard.statistics.dialCount++;
         Cancellable timeout = dialer.schedule(Transport.DIAL_TIMEOUT, () -> callback.accept(null));
-        if (target != null) {
+        if (target != null && Addressee.listMatching(target.getMember()).contains(addressee)) {
             Dial dial = new Dial(dialer, target, callback, timeout);
             if (dialer.core instanceof SharedCore core) {
                 dial.dialerBacklogNanos = core.getBacklogNanos();

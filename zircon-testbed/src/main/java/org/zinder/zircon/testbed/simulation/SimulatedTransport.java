@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.OutageDetector;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.HandshakeLimiter;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.testbed.impairment.NatKind;
 
 /** The socket of one node process: its open links, its NAT mappings and its downlink. */
@@ -27,6 +29,7 @@ final class SimulatedTransport implements Transport {
     private final Int2LongMap mappingExpiryNanos = new Int2LongOpenHashMap(0);
 
     private @Nullable Consumer<Link> acceptor;
+    private Predicate<InetSocketAddress> dialerFilter = _ -> true;
     private long downlinkBusyUntilNanos;
     private int overdueLinkCount;
 
@@ -39,14 +42,15 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
-    public void listen(Consumer<Link> acceptor) {
+    public void listen(Predicate<InetSocketAddress> dialerFilter, Consumer<Link> acceptor) {
+        this.dialerFilter = dialerFilter;
         this.acceptor = acceptor;
     }
 
     @Override
-    public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
+    public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback) {
         punchHole(address);
-        Dial.start(process, process.node.network.findNode(address), callback);
+        Dial.start(process, process.node.network.findNode(address), addressee, callback);
     }
 
     @Override
@@ -81,6 +85,7 @@ final class SimulatedTransport implements Transport {
     /** Whether a handshake from {@code dialer} passes the NAT and finds a listener. */
     boolean admits(SimulatedNode dialer) {
         return acceptor != null
+                && dialerFilter.test(dialer.getAddress())
                 && switch (process.node.getConditions().natKind()) {
                     case NONE -> true;
                     case SYMMETRIC -> false;
@@ -133,6 +138,7 @@ final class SimulatedTransport implements Transport {
     /** Drops the references into the protocol of a crashed process, so that remote ends do not keep it in memory. */
     void discardLinks() {
         acceptor = null;
+        dialerFilter = _ -> true;
         while (!openLinks.isEmpty()) {
             openLinks.getLast().release();
         }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.NodeStatus;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
@@ -289,6 +290,84 @@ class ConfinementTest {
         network.runFor(JOIN_TIME);
 
         assertThat(exposedReaders).isNotEmpty().allSatisfy(reader -> assertStoppedWithColor(reader, Color.RED));
+    }
+
+    @Test
+    void memberOfAnotherColorAtAGuardsAddressGetsNoLink() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0));
+        restartAndJoin(reader);
+        InetSocketAddress guardAddress = reader.listSavedGuards().getFirst().address();
+        reader.setHostWrapper(host -> ForwardedDials.wrapHost(
+                host, guardAddress, network.getNodes().get(5).getAddress()));
+
+        restartAndJoin(reader);
+
+        assertThat(contacted).allMatch(node -> node.getMember().color() == Color.RED);
+    }
+
+    @Test
+    void memberOfAnotherColorAtASeedsAddressGetsNoLinkAndDoesNotStopTheReader() {
+        SimulatedNode reader = startReaderWithSilentSeed();
+        Seed replaced =
+                new Seed(network.getNodes().get(5).getAddress(), new Seed.Identity(new NodeId(1, 2), Color.RED));
+        network.setSettingsOperator(
+                settings -> new NodeSettings(settings.self(), List.of(replaced), settings.replicaCount()));
+        reader.restart();
+        network.runFor(JOIN_TIME);
+
+        network.setSettingsOperator(settings -> settings);
+        reader.setIdentifiedSeeds(getNodes(4));
+        restartAndJoin(reader);
+
+        assertThat(contacted).allMatch(node -> node.getMember().color() == Color.RED);
+    }
+
+    @Test
+    void addedSeedOfAnInterruptedDialDecidesTheColorAtTheNextStart() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0));
+        setAddedSeed(5);
+        reader.start();
+        network.runFor(Duration.ofMillis(10));
+        assertThat(Networks.getStatus(reader).counters()).containsEntry("dials", 1L);
+        reader.crash();
+
+        network.setSettingsOperator(settings -> settings);
+        restartAndJoin(reader);
+
+        assertThat(contacted).allMatch(node -> node.getMember().color() == Color.GREEN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a reader cannot learn the color of a seed that stays silent",
+            withExceptions = AssertionError.class)
+    void silentSeedOfUnknownColorSeesNoKeys() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0));
+        setAddedSeed(5);
+        getNodes(5).forEach(SimulatedNode::pause);
+        reader.start();
+        network.runFor(JOIN_TIME);
+
+        network.setSettingsOperator(settings -> settings);
+        reader.restart();
+        network.runFor(JOIN_TIME);
+
+        NodeStatus status = Networks.getStatus(reader);
+        assertThat(status.tunnelCount() == 0 || status.color() == Color.GREEN).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a new reader knows no node of her color but the seeds",
+            withExceptions = AssertionError.class)
+    void newReaderJoinsWhileTheSeedsOfHerColorAreDown() {
+        SimulatedNode reader = startReaderWithSilentSeed();
+        reader.setIdentifiedSeeds(getNodes(0, 1, 2, 3));
+
+        restartAndJoin(reader);
     }
 
     @Test

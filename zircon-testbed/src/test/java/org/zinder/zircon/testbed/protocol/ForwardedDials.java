@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
+import org.zinder.zircon.core.model.Addressee;
 
 /** Shows a host what it would see if the node at one address forwarded its datagrams to another. */
 final class ForwardedDials {
@@ -14,15 +15,22 @@ final class ForwardedDials {
 
     @SuppressWarnings("unchecked")
     static Host wrapHost(Host host, InetSocketAddress forwarder, InetSocketAddress target) {
-        Transport transport = createProxy(Transport.class, (_, method, arguments) -> {
+        return replaceTransport(host, (_, method, arguments) -> {
             if (!method.getName().equals("dial") || !arguments[0].equals(forwarder)) {
                 return method.invoke(host.transport(), arguments);
             }
-            Consumer<Link> callback = (Consumer<Link>) arguments[1];
+            Consumer<Link> callback = (Consumer<Link>) arguments[2];
             host.transport()
-                    .dial(target, link -> callback.accept(link == null ? null : replaceAddress(link, forwarder)));
+                    .dial(
+                            target,
+                            (Addressee) arguments[1],
+                            link -> callback.accept(link == null ? null : replaceAddress(link, forwarder)));
             return null;
         });
+    }
+
+    static Host replaceTransport(Host host, InvocationHandler handler) {
+        Transport transport = createProxy(Transport.class, handler);
         return new Host(
                 host.scheduler(), host.random(), transport, host.cryptography(), host.chunkStore(), host.stateStore());
     }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.ChunkSession;
@@ -17,6 +18,7 @@ import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
@@ -189,13 +191,13 @@ class OverloadTest {
 
     private record OverloadedTransport(Transport delegate, AtomicBoolean overloaded) implements Transport {
         @Override
-        public void listen(Consumer<Link> acceptor) {
-            delegate.listen(acceptor);
+        public void listen(Predicate<InetSocketAddress> dialerFilter, Consumer<Link> acceptor) {
+            delegate.listen(dialerFilter, acceptor);
         }
 
         @Override
-        public void dial(InetSocketAddress address, Consumer<@Nullable Link> callback) {
-            delegate.dial(address, callback);
+        public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback) {
+            delegate.dial(address, addressee, callback);
         }
 
         @Override

@@ -1,0 +1,163 @@
+package org.zinder.zircon.testbed.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.impairment.NatKind;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** A volunteer behind a symmetric NAT. The first four nodes are the seeds. */
+class UnreachableVolunteerTest {
+    private static final Duration JOIN_TIME = Duration.ofSeconds(60);
+
+    private final Set<Color> contactedColors = new HashSet<>();
+    private SimulatedNetwork network;
+    private SimulatedNode volunteer;
+
+    @AfterEach
+    void closeNetwork() {
+        network.close();
+    }
+
+    @Test
+    void restartAndRecheckContactTheOwnColorOnly() {
+        startVolunteer(120);
+        contactedColors.clear();
+
+        volunteer.restart();
+        assertThat(network.runUntil(this::hasTunnel, Duration.ofSeconds(5))).isTrue();
+        network.runFor(Duration.ofMinutes(20));
+
+        assertThat(contactedColors).containsExactly(volunteer.getMember().color());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a volunteer joins through any color until it has learned that it is unreachable",
+            withExceptions = AssertionError.class)
+    void firstStartContactsTheOwnColorOnly() {
+        startVolunteer(40);
+
+        assertThat(contactedColors).containsExactly(volunteer.getMember().color());
+    }
+
+    @Test
+    void volunteerThatHasBecomeReachableTakesItsRingPositionAtTheRestart() {
+        startVolunteer(120);
+        StateStore.SavedState state = volunteer.getStateStore().load();
+        volunteer.crash();
+        SimulatedNode reachable = Stream.generate(() -> network.createNode(Role.VOLUNTEER))
+                .filter(node -> node.getMember().color() == state.color())
+                .findFirst()
+                .orElseThrow();
+        reachable.getStateStore().save(state);
+
+        reachable.start();
+        network.runFor(Duration.ofSeconds(10));
+
+        assertThat(state.confined()).isTrue();
+        assertThat(Networks.getStatus(reachable).reachability()).isEqualTo(PeerStatus.Reachability.DIRECT);
+    }
+
+    @Test
+    void restartJoinsThroughOtherColorsIfNoGuardOrSeedOfTheOwnColorAnswers() {
+        startVolunteer(120);
+        List<InetSocketAddress> guards =
+                volunteer.listSavedGuards().stream().map(Contact::address).toList();
+        network.getNodes().stream()
+                .filter(node -> guards.contains(node.getAddress())
+                        || node.getIndex() == volunteer.getMember().color().getIndex())
+                .forEach(SimulatedNode::crash);
+
+        volunteer.restart();
+
+        assertThat(network.runUntil(this::hasTunnel, Duration.ofMinutes(2))).isTrue();
+    }
+
+    @Test
+    void restartAfterARingPositionWaitsUntilFormerNeighborsNoLongerNameTheNode() {
+        startVolunteer(40);
+        volunteer.crash();
+        StateStore.SavedState state = volunteer.getStateStore().load();
+        volunteer
+                .getStateStore()
+                .save(new StateStore.SavedState(
+                        state.color(), null, state.guards(), state.knownPeers(), state.sizeHistory(), null));
+
+        volunteer.restart();
+
+        assertThat(network.runUntil(this::hasTunnel, Duration.ofSeconds(29))).isFalse();
+        assertThat(network.runUntil(this::hasTunnel, JOIN_TIME)).isTrue();
+    }
+
+    @Test
+    @SuppressWarnings("unchecked")
+    void confinedVolunteerAnswersNoDialOfAnotherColor() {
+        startVolunteer(40);
+        AtomicReference<Predicate<InetSocketAddress>> dialerFilter = new AtomicReference<>();
+        volunteer.setHostWrapper(host -> ForwardedDials.replaceTransport(host, (_, method, arguments) -> {
+            if (method.getName().equals("listen")) {
+                dialerFilter.set((Predicate<InetSocketAddress>) arguments[0]);
+            }
+            return method.invoke(host.transport(), arguments);
+        }));
+
+        volunteer.restart();
+        assertThat(network.runUntil(this::hasTunnel, JOIN_TIME)).isTrue();
+
+        assertThat(network.getNodes())
+                .filteredOn(node ->
+                        node.getMember().color() != volunteer.getMember().color())
+                .noneMatch(node -> dialerFilter.get().test(node.getAddress()));
+    }
+
+    @Test
+    void secondRunKeepsThePeersThroughWhichTheThirdJoinsWithoutASeed() {
+        startVolunteer(40);
+        volunteer.restart();
+        network.runFor(JOIN_TIME);
+        assertThat(volunteer.getStateStore().load().knownPeers()).isNotEmpty();
+        network.getNodes().subList(0, Color.COUNT).forEach(SimulatedNode::crash);
+
+        volunteer.restart();
+
+        assertThat(network.runUntil(this::hasTunnel, Duration.ofMinutes(2))).isTrue();
+    }
+
+    private void startVolunteer(int nodeCount) {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, nodeCount);
+        volunteer = network.createNode(
+                Role.VOLUNTEER, network.getNodes().getFirst().getConditions().withNat(NatKind.SYMMETRIC));
+        network.setObserver((sender, receiver, _) -> {
+            if (sender.equals(volunteer)) {
+                contactedColors.add(receiver.getMember().color());
+            }
+        });
+        volunteer.start();
+        network.runFor(JOIN_TIME);
+        if (!hasTunnel()) {
+            throw new IllegalStateException("the volunteer has no tunnel after " + JOIN_TIME);
+        }
+    }
+
+    private boolean hasTunnel() {
+        return Networks.getStatus(volunteer).tunnelCount() > 0;
+    }
+}
