@@ -7,7 +7,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.FileLink;
@@ -56,8 +55,7 @@ final class NetworkCommand {
                     int replicaCount)
             throws IOException {
         List<InetSocketAddress> seedAddresses = parseSeeds(seeds);
-        SeedInvites seedInvites = new SeedInvites(Authority.create(directory, seedAddresses, replicaCount), directory);
-        seedInvites.createFiles();
+        SeedInvites seedInvites = SeedInvites.initializeNetwork(directory, seedAddresses, replicaCount);
         seedAddresses.forEach(seed -> printSeedInvite(seed, seedInvites.getFile(seed)));
         spec.commandLine()
                 .getErr()
@@ -130,12 +128,7 @@ final class NetworkCommand {
                             description = "An invite's file, or at least 12 digits of its id.")
                     List<String> filesOrIds)
             throws IOException {
-        InviteRegistry registry = new InviteRegistry(directory);
-        List<InviteRegistry.Entry> entries = new ArrayList<>();
-        for (String fileOrId : filesOrIds) {
-            entries.add(registry.resolveEntry(fileOrId));
-        }
-        printNewInvites(new BulletinIssuer(directory).issueBulletin(BulletinIssuer.Changes.ofRevocations(entries)));
+        new BulletinIssuer(directory).revokeInvites(filesOrIds, this::printNewInvites);
         spec.commandLine()
                 .getErr()
                 .printf(
@@ -174,10 +167,13 @@ final class NetworkCommand {
             throws IOException {
         requireReplaceable(outputFile);
         BulletinIssuer.Result result = new BulletinIssuer(directory)
-                .issueBulletin(new BulletinIssuer.Changes(
-                        List.of(), replacesStampKey, seeds == null ? List.of() : parseSeeds(seeds), nodeCount));
-        printNewInvites(result);
-        BulletinFile.write(outputFile, result.bulletin().encoded());
+                .issueBulletin(
+                        new BulletinIssuer.Changes(
+                                List.of(), replacesStampKey, seeds == null ? List.of() : parseSeeds(seeds), nodeCount),
+                        issued -> {
+                            printNewInvites(issued);
+                            BulletinFile.write(outputFile, issued.bulletin().encoded());
+                        });
         spec.commandLine()
                 .getErr()
                 .printf(

@@ -29,17 +29,25 @@ final class BulletinCodec {
         writeList(buffer, bulletin.revocations().listLocations(), ByteBuffer::putLong);
         writeList(buffer, bulletin.stampKeys(), (target, key) -> writeBytes(target, key.getBytes()));
         writeList(buffer, bulletin.seeds(), BulletinCodec::writeSeed);
+        buffer.putLong(bulletin.stampKeySalt()).putInt(bulletin.history().untrackedSequence());
+        writeList(buffer, bulletin.history().changeIds(), ByteBuffer::putInt);
     }
 
     /** Ignores bytes after the last field, so that this release spreads the bulletins of a later one. */
     static Bulletin read(ByteBuffer buffer) {
         try {
-            return new Bulletin(
-                    readNonNegativeInt(buffer),
-                    SizeHistory.of(readNonNegativeInt(buffer), readNonNegativeInt(buffer)),
-                    RevocationList.of(readList(buffer, ByteBuffer::getLong)),
-                    readList(buffer, source -> Opaque.of(readBytes(source))),
-                    readList(buffer, BulletinCodec::readSeed));
+            int sequence = readNonNegativeInt(buffer);
+            SizeHistory statedSize = SizeHistory.of(readNonNegativeInt(buffer), readNonNegativeInt(buffer));
+            RevocationList revocations = RevocationList.of(readList(buffer, ByteBuffer::getLong));
+            List<Opaque> stampKeys = readList(buffer, source -> Opaque.of(readBytes(source)));
+            List<Seed> seeds = readList(buffer, BulletinCodec::readSeed);
+            // A bulletin of 0.2.0 ends here.
+            boolean hasHistory = buffer.hasRemaining();
+            long stampKeySalt = hasHistory ? buffer.getLong() : 0;
+            SettingsHistory history = hasHistory
+                    ? new SettingsHistory(readNonNegativeInt(buffer), readList(buffer, ByteBuffer::getInt))
+                    : new SettingsHistory(sequence, List.of());
+            return new Bulletin(sequence, statedSize, revocations, stampKeys, stampKeySalt, seeds, history);
         } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
             throw new IllegalArgumentException("the bulletin has a valid signature but a malformed field", e);
         }

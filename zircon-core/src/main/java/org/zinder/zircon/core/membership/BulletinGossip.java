@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.membership;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,8 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
- * Keeps the newest bulletin. A node advertises its sequence number in every status, and asks one peer at a time for a
- * newer one, so it downloads each bulletin about once.
+ * Keeps the {@link BulletinSet}. A node advertises its highest sequence number in every status, and tells peers with the
+ * same number its digest. It asks one peer at a time that may have more, so it downloads each bulletin about once.
  */
 public final class BulletinGossip {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -30,14 +31,20 @@ public final class BulletinGossip {
     private final PeerTable peers;
     private final Consumer<Bulletin> listener;
     private final Alarm requestAlarm;
-    /** A link delivers every message, so no peer needs the same bulletin twice. */
-    private final Map<Peer, Integer> sentSequences = new HashMap<>(0);
+    private final Map<Peer, PeerState> peerStates = new HashMap<>(0);
 
-    private @Nullable SignedBulletin newest;
+    private BulletinSet bulletins = BulletinSet.EMPTY;
     private MembershipStatus status = MembershipStatus.INITIAL;
     private long nextRequestAtNanos;
 
-    /** {@code listener} receives each bulletin that becomes the newest. */
+    /** A link delivers every message, so no peer needs the same bulletin or digest twice. */
+    private static final class PeerState {
+        List<SignedBulletin> sentBulletins = List.of();
+        long sentDigest;
+        long receivedDigest;
+    }
+
+    /** {@code listener} receives the merged content after each change. */
     public BulletinGossip(Host host, PeerTable peers, Consumer<Bulletin> listener) {
         this.host = host;
         this.peers = peers;
@@ -47,11 +54,12 @@ public final class BulletinGossip {
     }
 
     public Bulletin getBulletin() {
-        return newest == null ? Bulletin.INITIAL : newest.content();
+        return bulletins.getContent();
     }
 
+    /** See {@link BulletinSet#encode}. */
     public @Nullable Opaque findEncodedBulletin() {
-        return newest == null ? null : newest.encoded();
+        return bulletins.encode();
     }
 
     public MembershipStatus getStatus() {
@@ -59,41 +67,47 @@ public final class BulletinGossip {
     }
 
     /**
-     * Adopts and spreads {@code encoded} if it is newer than this node's bulletin.
+     * Adopts and spreads the bulletins in {@code encoded} that none of this node's supersedes.
      *
-     * @throws IllegalArgumentException if the authority did not sign it
+     * @throws IllegalArgumentException if the authority did not sign them
      */
     public void offerBulletin(Opaque encoded) {
-        adoptIfNewer(verifyBulletin(encoded));
+        adoptBulletins(bulletins.mergeWith(verifyBulletins(encoded)));
     }
 
-    /**
-     * Like {@link #offerBulletin}, for the operator: it also throws if {@code encoded} is outdated or would undo a
-     * revocation. Between nodes only the sequence number counts, so that all of them agree.
-     */
+    /** Like {@link #offerBulletin}, for the operator: it also throws unless {@code encoded} has all changes that this node has. */
     public void announceBulletin(Opaque encoded) {
-        SignedBulletin announced = verifyBulletin(encoded);
-        Bulletin content = announced.content();
-        boolean isSuccessor = content.sequence() > getBulletin().sequence() && content.isExtensionOf(getBulletin());
-        if (!isSuccessor && !announced.equals(newest)) {
-            throw new IllegalArgumentException("bulletin " + content.sequence() + " does not follow from bulletin "
-                    + getBulletin().sequence() + ", which the node has; if it is the authority's newest, copy bulletin "
-                    + getBulletin().sequence() + " to DIR/bulletin and repeat the change");
+        BulletinSet announced = verifyBulletins(encoded);
+        BulletinSet merged = bulletins.mergeWith(announced);
+        if (merged.hasConflict() || !merged.listBulletins().equals(announced.listBulletins())) {
+            throw new IllegalArgumentException(
+                    "bulletin " + announced.getContent().sequence()
+                            + " does not follow from every bulletin that the node has, up to number "
+                            + getBulletin().sequence()
+                            + "; if it is the authority's newest, the authority was restored from an older backup: save the node's"
+                            + " GET /v1/bulletin as DIR/bulletin, repeat the change, and sign again");
         }
-        adoptIfNewer(announced);
+        adoptBulletins(merged);
     }
 
     public void onPeerChanged(Peer peer) {
         if (peer.isClosed()) {
-            sentSequences.remove(peer);
-        } else if (hasNewerBulletin(peer)) {
+            peerStates.remove(peer);
+            return;
+        }
+        sendDigest(peer);
+        if (hasNewerBulletin(peer)) {
             requestAlarm.runWithin(nextRequestAtNanos - host.scheduler().getNanoTime());
         }
     }
 
     public void handleMessage(Peer peer, BulletinMessage message) {
         switch (message) {
-            case BulletinMessage.GetBulletin _ -> sendBulletin(peer);
+            case BulletinMessage.GetBulletin _ -> sendBulletins(peer);
+            case BulletinMessage.BulletinDigest(long digest) -> {
+                getPeerState(peer).receivedDigest = digest;
+                onPeerChanged(peer);
+            }
             case BulletinMessage.BulletinCopy(Opaque encoded) -> {
                 try {
                     offerBulletin(encoded);
@@ -104,25 +118,35 @@ public final class BulletinGossip {
         }
     }
 
-    private SignedBulletin verifyBulletin(Opaque encoded) {
-        return SignedBulletin.verify(encoded, host.cryptography()::verifyAuthoritySignature);
+    private BulletinSet verifyBulletins(Opaque encoded) {
+        return BulletinSet.verify(encoded, host.cryptography()::verifyAuthoritySignature);
     }
 
-    private void adoptIfNewer(SignedBulletin offered) {
-        Bulletin content = offered.content();
-        if (content.sequence() <= getBulletin().sequence()) {
+    private void adoptBulletins(BulletinSet merged) {
+        if (merged.listBulletins().equals(bulletins.listBulletins())) {
             return;
         }
-        newest = offered;
-        host.cryptography().setTrustPolicy(content);
+        bulletins = merged;
+        Bulletin content = merged.getContent();
+        host.cryptography().setTrustPolicy(merged);
         Member self = peers.getSelf();
         status = new MembershipStatus(
                 content.sequence(),
                 content.isRevoked(self.id()),
-                self.role() == Role.PUBLISHER && !createsValidStamps());
+                self.role() == Role.PUBLISHER && !createsValidStamps(),
+                merged.hasConflict());
         listener.accept(content);
-        peers.refuseMembers(content::isRevoked, new BulletinMessage.BulletinCopy(offered.encoded()));
+        peers.refuseMembers(content::isRevoked, createRevocationNotice());
         peers.advertiseBulletin(content.sequence());
+        List.copyOf(peers.getPeers()).forEach(this::onPeerChanged);
+    }
+
+    /** A revoked member gets one message, which holds all bulletins unless they exceed the size of one. */
+    private BulletinMessage createRevocationNotice() {
+        return new BulletinMessage.BulletinCopy(
+                bulletins.encode() instanceof Opaque all && all.getSizeBytes() <= SignedBulletin.MAX_SIZE_BYTES
+                        ? all
+                        : bulletins.listBulletins().getFirst().encoded());
     }
 
     private boolean createsValidStamps() {
@@ -130,12 +154,32 @@ public final class BulletinGossip {
         return host.cryptography().verifyStamp(anyKey, host.cryptography().createStamp(anyKey));
     }
 
-    private void sendBulletin(Peer peer) {
+    private PeerState getPeerState(Peer peer) {
+        return peerStates.computeIfAbsent(peer, _ -> new PeerState());
+    }
+
+    private void sendBulletins(Peer peer) {
+        PeerState state = getPeerState(peer);
+        List<SignedBulletin> sent = new ArrayList<>();
+        for (SignedBulletin signed : bulletins.listBulletins()) {
+            if (state.sentBulletins.contains(signed)
+                    || peer.send(new BulletinMessage.BulletinCopy(signed.encoded()), TrafficClass.FETCH)) {
+                sent.add(signed);
+            }
+        }
+        state.sentBulletins = sent;
+    }
+
+    private void sendDigest(Peer peer) {
         int sequence = getBulletin().sequence();
-        if (newest != null
-                && sentSequences.getOrDefault(peer, 0) < sequence
-                && peer.send(new BulletinMessage.BulletinCopy(newest.encoded()), TrafficClass.FETCH)) {
-            sentSequences.put(peer, sequence);
+        if (sequence > 0
+                && peer.getStatus() instanceof PeerStatus peerStatus
+                && peerStatus.bulletinSequence() == sequence) {
+            PeerState state = getPeerState(peer);
+            if (state.sentDigest != bulletins.getDigest()
+                    && peer.send(new BulletinMessage.BulletinDigest(bulletins.getDigest()), TrafficClass.CONTROL)) {
+                state.sentDigest = bulletins.getDigest();
+            }
         }
     }
 
@@ -161,7 +205,14 @@ public final class BulletinGossip {
     }
 
     private boolean hasNewerBulletin(Peer peer) {
-        return peer.getStatus() instanceof PeerStatus peerStatus
-                && peerStatus.bulletinSequence() > getBulletin().sequence();
+        if (!(peer.getStatus() instanceof PeerStatus peerStatus)) {
+            return false;
+        }
+        int sequence = getBulletin().sequence();
+        return peerStatus.bulletinSequence() > sequence
+                || (peerStatus.bulletinSequence() == sequence
+                        && peerStates.get(peer) instanceof PeerState state
+                        && state.receivedDigest != 0
+                        && state.receivedDigest != bulletins.getDigest());
     }
 }

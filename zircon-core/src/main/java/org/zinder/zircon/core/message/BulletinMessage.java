@@ -4,9 +4,12 @@ import org.zinder.zircon.core.model.Opaque;
 
 /** Spreads the authority's bulletin. {@link PeerStatus#bulletinSequence} tells which peer has a newer one. */
 public sealed interface BulletinMessage extends Message {
-    /** Asks for a {@link BulletinCopy}. */
+    /** Asks for a {@link BulletinCopy} of each bulletin that the receiver keeps. */
     record GetBulletin() implements BulletinMessage {}
 
-    /** The sender's newest bulletin, with the authority's signature. */
+    /** One of the sender's bulletins, with the authority's signature. */
     record BulletinCopy(Opaque signedBulletin) implements BulletinMessage {}
+
+    /** Identifies the sender's bulletins to a peer with the same sequence number, which may have different ones. */
+    record BulletinDigest(long digest) implements BulletinMessage {}
 }

@@ -8,4 +8,9 @@ public interface TrustPolicy {
 
     /** The public keys that have replaced the network's first stamp key, oldest first. The last is the current one. */
     List<Opaque> stampKeys();
+
+    /** If not, the last stamp key is retired too. */
+    default boolean hasCurrentStampKey() {
+        return true;
+    }
 }

@@ -29,6 +29,7 @@ public final class MessageCodec {
     private static final int TUNNEL_CANCEL = 8;
     private static final int BULLETIN_GET = 12;
     private static final int BULLETIN_COPY = 13;
+    private static final int BULLETIN_DIGEST = 20;
     private static final int RENEWAL = 16;
 
     private MessageCodec() {}
@@ -89,6 +90,8 @@ public final class MessageCodec {
                         .writeInt(status.sizeHistory().maximum())
                         .writeInt(status.bulletinSequence());
             case BulletinMessage.GetBulletin() -> writer.writeByte(BULLETIN_GET);
+            case BulletinMessage.BulletinDigest(long digest) ->
+                writer.writeByte(BULLETIN_DIGEST).writeLong(digest);
             case BulletinMessage.BulletinCopy(Opaque signedBulletin) ->
                 writer.writeByte(BULLETIN_COPY).writeOpaque(signedBulletin);
             case StorageNotice notice -> StorageCodec.writeNotice(writer.writeByte(STORAGE_NOTICE), notice);
@@ -122,6 +125,7 @@ public final class MessageCodec {
                                 reader.readNonNegativeInt(), reader.readNonNegativeInt(), reader.readNonNegativeInt()),
                         reader.readNonNegativeInt());
             case BULLETIN_GET -> new BulletinMessage.GetBulletin();
+            case BULLETIN_DIGEST -> new BulletinMessage.BulletinDigest(reader.readLong());
             case BULLETIN_COPY -> new BulletinMessage.BulletinCopy(reader.readOpaque());
             case STORAGE_NOTICE -> StorageCodec.readNotice(reader);
             default -> throw WireReader.createTagError("message", tag);

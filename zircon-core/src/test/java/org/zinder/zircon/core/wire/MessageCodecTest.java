@@ -89,6 +89,7 @@ class MessageCodecTest {
                 new SizeHistory(6, 7, 8),
                 9));
         messages.add(new BulletinMessage.GetBulletin());
+        messages.add(new BulletinMessage.BulletinDigest(-7));
         messages.add(new BulletinMessage.BulletinCopy(opaque));
         return messages;
     }

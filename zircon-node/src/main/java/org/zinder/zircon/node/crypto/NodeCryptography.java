@@ -35,12 +35,14 @@ public final class NodeCryptography implements Cryptography {
     private static final byte[] STAMP_DOMAIN = "zircon 1 chunk stamp\0".getBytes(US_ASCII);
 
     private volatile Credentials credentials;
-    /** Oldest first. The last is the current one. */
-    private volatile List<VerifyingKey> stampKeys;
+    private volatile StampKeys stampKeys;
+
+    private record StampKeys(
+            List<VerifyingKey> retired, @Nullable VerifyingKey current) {}
 
     public NodeCryptography(Credentials credentials) {
         this.credentials = credentials;
-        this.stampKeys = List.of(credentials.getStampVerifyingKey());
+        this.stampKeys = new StampKeys(List.of(), credentials.getStampVerifyingKey());
     }
 
     @Override
@@ -71,7 +73,7 @@ public final class NodeCryptography implements Cryptography {
 
     /** Whether other nodes accept the stamps of this node. */
     public boolean hasCurrentStampKey() {
-        return credentials.hasStampKey(stampKeys.getLast());
+        return stampKeys.current() instanceof VerifyingKey current && credentials.hasStampKey(current);
     }
 
     @Override
@@ -84,13 +86,13 @@ public final class NodeCryptography implements Cryptography {
 
     @Override
     public boolean verifyStamp(ChunkKey key, Opaque stamp) {
-        return stampKeys.getLast().verify(createStampMessage(key), stamp.getBytes());
+        return stampKeys.current() instanceof VerifyingKey current
+                && current.verify(createStampMessage(key), stamp.getBytes());
     }
 
     @Override
     public boolean verifyRetiredStamp(ChunkKey key, Opaque stamp) {
-        List<VerifyingKey> keys = stampKeys;
-        return keys.subList(0, keys.size() - 1).stream()
+        return stampKeys.retired().stream()
                 .anyMatch(retired -> retired.verify(createStampMessage(key), stamp.getBytes()));
     }
 
@@ -106,10 +108,13 @@ public final class NodeCryptography implements Cryptography {
 
     @Override
     public void setTrustPolicy(TrustPolicy policy) {
-        stampKeys = Stream.concat(
+        List<VerifyingKey> keys = Stream.concat(
                         Stream.of(credentials.getStampVerifyingKey()),
                         policy.stampKeys().stream().map(key -> VerifyingKey.decode(key.getBytes())))
                 .toList();
+        stampKeys = policy.hasCurrentStampKey()
+                ? new StampKeys(keys.subList(0, keys.size() - 1), keys.getLast())
+                : new StampKeys(keys, null);
         credentials = credentials.withRevocations(policy::isRevoked);
     }
 

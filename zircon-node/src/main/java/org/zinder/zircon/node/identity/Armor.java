@@ -25,7 +25,7 @@ import org.zinder.zircon.node.files.FileErrors;
 enum Armor {
     INVITE(2),
     AUTHORITY(1),
-    BULLETIN(1),
+    BULLETIN(2),
     NAME_KEY(1);
 
     static final int MAX_TEXT_BYTES = 1 << 20;
@@ -47,7 +47,8 @@ enum Armor {
     }
 
     String encode(Consumer<ByteBuffer> payloadWriter) {
-        ByteBuffer buffer = ByteBuffer.allocate(MAX_PAYLOAD_BYTES).put((byte) latestVersion);
+        ByteBuffer buffer = ByteBuffer.allocate(this == BULLETIN ? MAX_TEXT_BYTES : MAX_PAYLOAD_BYTES)
+                .put((byte) latestVersion);
         payloadWriter.accept(buffer);
         buffer.put(computeChecksum(buffer.array(), buffer.position()));
         String body = Base64.getMimeEncoder(LINE_LENGTH, "\n".getBytes(US_ASCII))

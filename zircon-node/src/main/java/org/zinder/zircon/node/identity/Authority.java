@@ -6,12 +6,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.BulletinSet;
 import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Member;
@@ -26,12 +27,14 @@ public final class Authority {
     public static final String BULLETIN_FILE_NAME = "bulletin";
     public static final int MAX_INVITES_PER_CALL = 100_000;
 
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     private final NetworkParameters parameters;
     private final Network network;
     private final SigningKey signingKey;
     private final SigningKey firstStampKey;
     private final InviteCounter counter;
-    private final @Nullable SignedBulletin bulletin;
+    private final BulletinSet bulletins;
 
     private Authority(
             NetworkParameters parameters,
@@ -39,13 +42,13 @@ public final class Authority {
             SigningKey signingKey,
             SigningKey firstStampKey,
             InviteCounter counter,
-            @Nullable SignedBulletin bulletin) {
+            BulletinSet bulletins) {
         this.parameters = parameters;
         this.network = network;
         this.signingKey = signingKey;
         this.firstStampKey = firstStampKey;
         this.counter = counter;
-        this.bulletin = bulletin;
+        this.bulletins = bulletins;
     }
 
     /** Creates a network whose keys exist only in this process. {@code replicaCount} is 4, 8 or 12. */
@@ -63,25 +66,20 @@ public final class Authority {
 
     /** Throws {@link InvalidIdentityException} unless {@code directory} holds an intact authority. */
     public static Authority load(Path directory) throws IOException {
-        Path keyFile = directory.resolve(KEY_FILE_NAME);
-        if (!SmallFiles.isPresent(keyFile)) {
-            throw new InvalidIdentityException(
-                    directory + " holds no network (" + KEY_FILE_NAME + " is missing); run zircon network init first");
-        }
         Authority initial = Armor.AUTHORITY.read(
-                keyFile,
+                new AuthorityDirectory(directory).requireKeyFile(),
                 buffer -> new Authority(
                         NetworkParameters.read(buffer),
                         Network.read(buffer),
                         SigningKey.read(buffer),
                         SigningKey.read(buffer),
                         new AuthorityDirectory(directory),
-                        null));
+                        BulletinSet.EMPTY));
         Path bulletinFile = directory.resolve(BULLETIN_FILE_NAME);
         return !SmallFiles.isPresent(bulletinFile)
                 ? initial
-                : initial.withBulletin(Armor.BULLETIN.read(
-                        bulletinFile, buffer -> initial.network.verifyBulletin(BulletinFile.readPayload(buffer))));
+                : initial.withBulletins(Armor.BULLETIN.read(
+                        bulletinFile, buffer -> initial.network.verifyBulletins(BulletinFile.readPayload(buffer))));
     }
 
     /** Like {@link #mintInvites} for one invite. */
@@ -100,6 +98,10 @@ public final class Authority {
             throw new InvalidIdentityException(
                     "the invite count must be between 1 and " + MAX_INVITES_PER_CALL + ", got " + count);
         }
+        if (bulletins.hasConflict()) {
+            throw new InvalidIdentityException(
+                    "the authority has diverging bulletins; run 'zircon network bulletin' to merge them first");
+        }
         long firstIndex = role == Role.READER ? 0 : counter.reserve(count);
         return LongStream.range(firstIndex, firstIndex + count)
                 .parallel()
@@ -109,7 +111,7 @@ public final class Authority {
 
     /** The content of the newest bulletin. */
     public Bulletin getBulletin() {
-        return bulletin == null ? Bulletin.INITIAL : bulletin.content();
+        return bulletins.getContent();
     }
 
     public SignedBulletin signBulletin(Bulletin content) {
@@ -118,17 +120,14 @@ public final class Authority {
 
     /** The authority whose invites carry {@code signed}, its seeds and its stamp key. */
     public Authority withBulletin(SignedBulletin signed) {
-        List<InetSocketAddress> seeds =
-                signed.content().seeds().stream().map(Seed::address).toList();
-        return new Authority(parameters, network, signingKey, firstStampKey, counter, signed)
-                .withSeeds(seeds.isEmpty() ? getSeeds() : seeds);
+        return withBulletins(BulletinSet.of(signed));
     }
 
-    /** The public key with which the next bulletin can replace the stamp key. */
-    public Opaque getNextStampKey() {
-        return Opaque.of(getStampKey(getBulletin().stampKeys().size() + 1)
-                .getVerifyingKey()
-                .encode());
+    /** Gives {@code content} a random stamp key, which no invite of a lost later state of this authority can hold. */
+    public Bulletin replaceStampKey(Bulletin content) {
+        long salt = RANDOM.nextLong(1, Long.MAX_VALUE);
+        return content.withStampKey(
+                Opaque.of(deriveStampKey(salt).getVerifyingKey().encode()), salt);
     }
 
     /** The current seeds as they were entered, unresolved. */
@@ -143,12 +142,23 @@ public final class Authority {
     private static Authority generate(NetworkParameters parameters, InviteCounter counter) {
         SigningKey signingKey = SigningKey.generate();
         SigningKey stampKey = SigningKey.generate();
-        return new Authority(parameters, Network.create(signingKey, stampKey), signingKey, stampKey, counter, null);
+        return new Authority(
+                parameters, Network.create(signingKey, stampKey), signingKey, stampKey, counter, BulletinSet.EMPTY);
     }
 
     Authority withSeeds(List<InetSocketAddress> seeds) {
         return new Authority(
-                new NetworkParameters(seeds, getReplicaCount()), network, signingKey, firstStampKey, counter, bulletin);
+                new NetworkParameters(seeds, getReplicaCount()),
+                network,
+                signingKey,
+                firstStampKey,
+                counter,
+                bulletins);
+    }
+
+    /** Whether diverging bulletins have left no stamp key current. */
+    boolean needsNewStampKey() {
+        return !bulletins.hasCurrentStampKey();
     }
 
     boolean hasCurrentStampKey(Invite invite) {
@@ -180,18 +190,31 @@ public final class Authority {
     private Invite createInvite(byte[] certificate, Member member, SigningKey memberKey) {
         SigningKey stampKey = member.role() == Role.PUBLISHER ? getCurrentStampKey() : null;
         Invite invite = new Invite(parameters, new Credentials(network, certificate, member, memberKey, stampKey));
-        return bulletin == null
-                ? invite
-                : invite.withField(InviteField.BULLETIN, bulletin.encoded().getBytes());
+        return bulletins.encode() instanceof Opaque signed && !bulletins.hasConflict()
+                ? invite.withField(InviteField.BULLETIN, signed.getBytes())
+                : invite;
     }
 
+    private Authority withBulletins(BulletinSet signed) {
+        List<InetSocketAddress> seeds = signed.getContent().seeds().stream()
+                .map(Seed::address)
+                .limit(NetworkParameters.MAX_SEED_COUNT)
+                .toList();
+        return new Authority(parameters, network, signingKey, firstStampKey, counter, signed)
+                .withSeeds(seeds.isEmpty() ? getSeeds() : seeds);
+    }
+
+    /** Later keys derive from the authority's key and the bulletin, so a backup of the key file stays complete. */
     private SigningKey getCurrentStampKey() {
-        return getStampKey(getBulletin().stampKeys().size());
+        if (getBulletin().stampKeySalt() != 0) {
+            return deriveStampKey(getBulletin().stampKeySalt());
+        }
+        int index = getBulletin().stampKeys().size();
+        return index == 0 ? firstStampKey : signingKey.deriveKey("zircon 1 stamp key " + index);
     }
 
-    /** Later keys derive from the authority's key, so a backup of the key file stays complete. */
-    private SigningKey getStampKey(int index) {
-        return index == 0 ? firstStampKey : signingKey.deriveKey("zircon 1 stamp key " + index);
+    private SigningKey deriveStampKey(long salt) {
+        return signingKey.deriveKey("zircon 2 stamp key " + salt);
     }
 
     private void writePayload(ByteBuffer buffer) {

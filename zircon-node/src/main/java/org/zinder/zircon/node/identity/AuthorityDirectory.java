@@ -7,15 +7,20 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.zinder.zircon.node.files.SmallFiles;
 
-/** The files of an authority. Every change holds a file lock, so concurrent commands never share an index. */
+/** The files of an authority. A command holds a reentrant lock from its first read to its last write. */
 final class AuthorityDirectory implements InviteCounter {
     private static final String COUNT_FILE_NAME = "invite-count";
     private static final String LOCK_FILE_NAME = "authority.lock";
 
     /** A file lock excludes other processes only: a second attempt by this JVM would throw instead of waiting. */
     private static final Object PROCESS_LOCK = new Object();
+
+    /** The directories that the owner of {@link #PROCESS_LOCK} has locked. */
+    private static final Set<Path> LOCKED_DIRECTORIES = new HashSet<>();
 
     private final Path directory;
 
@@ -58,6 +63,21 @@ final class AuthorityDirectory implements InviteCounter {
         }
     }
 
+    Path requireKeyFile() throws IOException {
+        Path keyFile = directory.resolve(Authority.KEY_FILE_NAME);
+        if (!SmallFiles.isPresent(keyFile)) {
+            throw new InvalidIdentityException(directory + " holds no network (" + Authority.KEY_FILE_NAME
+                    + " is missing); run zircon network init first");
+        }
+        return keyFile;
+    }
+
+    /** Like {@link #callWithLock}, but creates no lock file in a directory without a network. */
+    <T> T changeNetwork(ChangeWithResult<T> change) throws IOException {
+        requireKeyFile();
+        return callWithLock(change);
+    }
+
     void runWithLock(Change change) throws IOException {
         callWithLock(() -> {
             change.apply();
@@ -67,9 +87,14 @@ final class AuthorityDirectory implements InviteCounter {
 
     <T> T callWithLock(ChangeWithResult<T> change) throws IOException {
         synchronized (PROCESS_LOCK) {
+            if (!LOCKED_DIRECTORIES.add(directory)) {
+                return change.apply();
+            }
             try (FileChannel channel = openLockFile()) {
                 channel.lock();
                 return change.apply();
+            } finally {
+                LOCKED_DIRECTORIES.remove(directory);
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.zinder.zircon.node.identity;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -8,16 +10,22 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.node.files.SmallFiles;
 
 /**
  * Signs the next bulletin of an authority's directory, and rewrites the invites that it outdates. Running it again
  * completes an interrupted run.
  */
 public final class BulletinIssuer {
+    /** Lists the new seed ids and stamp keys until the operator has been told which invites to distribute for them. */
+    private static final String UNREPORTED_FILE_NAME = "unreported-changes";
+
     private final Path directory;
     private final InviteRegistry registry;
 
@@ -50,40 +58,64 @@ public final class BulletinIssuer {
         }
     }
 
+    /** Tells the operator a result. If it fails, the next result repeats the invites. */
+    public interface Reporter {
+        void reportResult(Result result) throws IOException;
+    }
+
     public BulletinIssuer(Path authorityDirectory) {
         this.directory = authorityDirectory;
         this.registry = new InviteRegistry(authorityDirectory);
     }
 
-    /** Changes no file if {@code changes} are invalid. */
-    public Result issueBulletin(Changes changes) throws IOException {
-        // Refuses a directory without a network before the lock creates a file in it.
-        List<InviteRegistry.Entry> entries = registry.listEntries();
-        return new AuthorityDirectory(directory).callWithLock(() -> issueWithLock(changes, entries));
+    /** Changes no file if {@code changes} are invalid. {@code reporter} runs with the authority's lock. */
+    public Result issueBulletin(Changes changes, Reporter reporter) throws IOException {
+        return new AuthorityDirectory(directory).changeNetwork(() -> {
+            Result result = issueWithLock(changes);
+            reporter.reportResult(result);
+            Files.deleteIfExists(directory.resolve(UNREPORTED_FILE_NAME));
+            return result;
+        });
     }
 
-    private Result issueWithLock(Changes changes, List<InviteRegistry.Entry> entries) throws IOException {
+    /** Issues a bulletin that revokes the invites which {@link InviteRegistry#resolveEntry} selects. */
+    public Result revokeInvites(List<String> filesOrIds, Reporter reporter) throws IOException {
+        return new AuthorityDirectory(directory).changeNetwork(() -> {
+            List<InviteRegistry.Entry> entries = new ArrayList<>();
+            for (String fileOrId : filesOrIds) {
+                entries.add(registry.resolveEntry(fileOrId));
+            }
+            return issueBulletin(Changes.ofRevocations(entries), reporter);
+        });
+    }
+
+    private Result issueWithLock(Changes changes) throws IOException {
+        List<InviteRegistry.Entry> entries = registry.listEntries();
         Authority previous = Authority.load(directory);
         Bulletin content = applyChanges(previous, changes);
         SeedInvites seedInvites =
                 new SeedInvites(changes.seeds().isEmpty() ? previous : previous.withSeeds(changes.seeds()), directory);
+        SeedInvites previousSeedInvites = new SeedInvites(previous, directory);
+        previousSeedInvites.commitPendingInvites();
         Map<InetSocketAddress, Invite> mintedSeeds = seedInvites.mintMissingInvites(previous.getSeeds(), content);
         SignedBulletin signed = previous.signBulletin(content.withSeeds(seedInvites.listSeeds(mintedSeeds)));
         Authority current = previous.withBulletin(signed);
 
         // A seed's private key must be on disk before a bulletin names it.
-        Map<InetSocketAddress, Path> seedFiles = new LinkedHashMap<>();
+        previousSeedInvites.recordInvites(mintedSeeds);
+        List<String> changeNames = new ArrayList<>();
         for (Map.Entry<InetSocketAddress, Invite> minted : mintedSeeds.entrySet()) {
-            minted.getValue().write(seedInvites.getFile(minted.getKey()));
-            seedFiles.put(minted.getKey(), seedInvites.getFile(minted.getKey()));
+            current.renewInvite(minted.getValue()).write(seedInvites.getPendingFile(minted.getKey()));
+            changeNames.add(minted.getValue().getMember().id().toString());
         }
+        String stampKeyName = "stamp key " + content.stampKeySalt();
+        if (!content.stampKeys().equals(previous.getBulletin().stampKeys())) {
+            changeNames.add(stampKeyName);
+        }
+        List<String> unreported = addUnreportedChanges(changeNames);
         BulletinFile.write(directory.resolve(Authority.BULLETIN_FILE_NAME), signed.encoded());
-        for (Path file : seedFiles.values()) {
-            current.renewInvite(Invite.read(file)).write(file);
-        }
 
-        boolean hasNewStampKey =
-                !content.stampKeys().equals(previous.getBulletin().stampKeys());
+        boolean hasNewStampKey = unreported.contains(stampKeyName);
         List<Path> publisherFiles = new ArrayList<>();
         List<InviteRegistry.Entry> publishersWithoutFile = new ArrayList<>();
         for (InviteRegistry.Entry entry : entries) {
@@ -91,19 +123,41 @@ public final class BulletinIssuer {
                 continue;
             }
             Path file = registry.getFile(entry);
-            if (Files.exists(file) && renewIfOutdated(file, current)) {
+            if (Files.exists(file) && (renewIfOutdated(file, current) || hasNewStampKey)) {
                 publisherFiles.add(file);
             } else if (hasNewStampKey) {
                 publishersWithoutFile.add(entry);
             }
         }
+
+        // This is last, because a repeated 'revoke' of a seed's file must still find the previous invite in it.
+        new SeedInvites(current, directory).commitPendingInvites();
+        Map<InetSocketAddress, Path> seedFiles = new LinkedHashMap<>();
+        for (Seed seed : signed.content().seeds()) {
+            if (seed.identity() instanceof Seed.Identity identity
+                    && unreported.contains(identity.id().toString())) {
+                seedFiles.put(seed.address(), seedInvites.getFile(seed.address()));
+            }
+        }
         return new Result(signed, seedFiles, publisherFiles, publishersWithoutFile);
+    }
+
+    /** Returns {@code changeNames} and those of interrupted runs. */
+    private List<String> addUnreportedChanges(List<String> changeNames) throws IOException {
+        Path file = directory.resolve(UNREPORTED_FILE_NAME);
+        List<String> lines = Stream.concat(
+                        SmallFiles.readIfPresent(file).orElse("").lines(), changeNames.stream())
+                .toList();
+        if (!changeNames.isEmpty()) {
+            PrivateFiles.replace(file, String.join("\n", lines).getBytes(US_ASCII));
+        }
+        return lines;
     }
 
     /** All publishers share the stamp key, so revoking one of them replaces it. */
     private static Bulletin applyChanges(Authority authority, Changes changes) {
         Bulletin content = authority.getBulletin().createSuccessor();
-        boolean replacesStampKey = changes.replacesStampKey();
+        boolean replacesStampKey = changes.replacesStampKey() || authority.needsNewStampKey();
         for (InviteRegistry.Entry entry : changes.revocations()) {
             replacesStampKey |= entry.role() == Role.PUBLISHER && !content.isRevoked(entry.id());
             content = content.withRevocation(entry.id());
@@ -111,7 +165,7 @@ public final class BulletinIssuer {
         if (changes.nodeCount() instanceof Integer nodeCount) {
             content = content.withNodeCount(nodeCount);
         }
-        return replacesStampKey ? content.withStampKey(authority.getNextStampKey()) : content;
+        return replacesStampKey ? authority.replaceStampKey(content) : content;
     }
 
     private static boolean renewIfOutdated(Path file, Authority authority) throws IOException {

@@ -2,9 +2,7 @@ package org.zinder.zircon.node.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +60,11 @@ public final class InviteRegistry {
             throw new InvalidIdentityException(
                     "a volunteer invite cannot have a home link, since whoever seizes that disk could read the archive; give the volunteer a reader invite too");
         }
+        return new AuthorityDirectory(directory).changeNetwork(() -> writeInvites(role, count, label, homeLink));
+    }
+
+    private List<Path> writeInvites(Role role, int count, String label, @Nullable FileLink homeLink)
+            throws IOException {
         Authority authority = Authority.load(directory);
         byte[] seedIdentities = new SeedInvites(authority, directory).readIdentities();
         List<Invite> invites = authority.mintInvites(role, count);
@@ -79,7 +82,7 @@ public final class InviteRegistry {
         return files;
     }
 
-    /** The recorded invites, oldest first. Those of the seeds and of the first release follow, from their files. */
+    /** The recorded invites, oldest first. Those that earlier releases did not record follow, from their files. */
     public List<Entry> listEntries() throws IOException {
         Authority authority = Authority.load(directory);
         Map<NodeId, Entry> entriesById = new LinkedHashMap<>();
@@ -88,15 +91,10 @@ public final class InviteRegistry {
             entriesById.put(entry.id(), entry);
             recordedFiles.add(getFile(entry));
         }
-        SeedInvites seedInvites = new SeedInvites(authority, directory);
-        for (InetSocketAddress seed : authority.getSeeds()) {
-            if (SmallFiles.isPresent(seedInvites.getFile(seed))) {
-                Entry entry = createEntry(
-                        Invite.read(seedInvites.getFile(seed)), "seed " + NetUtil.toSocketAddressString(seed));
-                entriesById.putIfAbsent(entry.id(), entry);
-            }
+        for (Entry entry : new SeedInvites(authority, directory).listEntries()) {
+            entriesById.putIfAbsent(entry.id(), entry);
         }
-        for (Path file : listInviteFiles()) {
+        for (Path file : listInviteFiles(getInviteDirectory())) {
             if (!recordedFiles.contains(file)) {
                 Entry entry = readEntry(file, authority);
                 entriesById.putIfAbsent(entry.id(), entry);
@@ -133,7 +131,7 @@ public final class InviteRegistry {
                         entry.getRoleName() + "-" + entry.id().toString().substring(0, ID_PREFIX_LENGTH) + FILE_SUFFIX);
     }
 
-    private static Entry readEntry(Path file, Authority authority) throws IOException {
+    static Entry readEntry(Path file, Authority authority) throws IOException {
         Invite invite = Invite.read(file);
         if (!authority.hasMinted(invite)) {
             throw new InvalidIdentityException(file + ": the invite belongs to another network");
@@ -141,28 +139,33 @@ public final class InviteRegistry {
         return createEntry(invite, "");
     }
 
-    private static Entry createEntry(Invite invite, String label) {
+    static Entry createEntry(Invite invite, String label) {
         return new Entry(invite.getMember().id(), invite.getMember().role(), label);
     }
 
-    private List<Path> listInviteFiles() throws IOException {
-        if (Files.notExists(getInviteDirectory())) {
+    static List<Path> listInviteFiles(Path inviteDirectory) throws IOException {
+        if (Files.notExists(inviteDirectory)) {
             return List.of();
         }
-        try (Stream<Path> files = Files.list(getInviteDirectory())) {
+        try (Stream<Path> files = Files.list(inviteDirectory)) {
             return files.filter(file -> file.toString().endsWith(FILE_SUFFIX))
                     .sorted()
                     .toList();
         }
     }
 
-    private void addEntries(List<Entry> added) throws IOException {
-        new AuthorityDirectory(directory).runWithLock(() -> {
-            String text = Stream.concat(readEntries().stream(), added.stream())
+    /** Records those of {@code added} that the list lacks. The caller holds the lock. */
+    void addEntries(List<Entry> added) throws IOException {
+        List<Entry> recorded = readEntries();
+        Set<NodeId> ids = recorded.stream().map(Entry::id).collect(Collectors.toCollection(HashSet::new));
+        List<Entry> missing =
+                added.stream().filter(entry -> ids.add(entry.id())).toList();
+        if (!missing.isEmpty()) {
+            String text = Stream.concat(recorded.stream(), missing.stream())
                     .map(entry -> entry.id() + "\t" + entry.getRoleName() + "\t" + entry.label() + "\n")
                     .collect(Collectors.joining());
             PrivateFiles.replace(getListFile(), text.getBytes(UTF_8));
-        });
+        }
     }
 
     private List<Entry> readEntries() throws IOException {
@@ -190,7 +193,7 @@ public final class InviteRegistry {
                 fields.group(4));
     }
 
-    private Path getInviteDirectory() {
+    Path getInviteDirectory() {
         return directory.resolve("invites");
     }
 

@@ -2,7 +2,10 @@ package org.zinder.zircon.node.identity;
 
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.BulletinSet;
 import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Opaque;
 
@@ -60,8 +63,17 @@ final class Network {
 
     /** Throws {@link InvalidIdentityException} unless this network's authority signed {@code encoded}. */
     SignedBulletin verifyBulletin(Opaque encoded) {
+        return verifyWith(SignedBulletin::verify, encoded);
+    }
+
+    /** Like {@link #verifyBulletin}, for all bulletins of a node. */
+    BulletinSet verifyBulletins(Opaque encoded) {
+        return verifyWith(BulletinSet::verify, encoded);
+    }
+
+    private <T> T verifyWith(BiFunction<Opaque, BiPredicate<byte[], byte[]>, T> decoder, Opaque encoded) {
         try {
-            return SignedBulletin.verify(encoded, authorityKey::verify);
+            return decoder.apply(encoded, authorityKey::verify);
         } catch (IllegalArgumentException e) {
             throw new InvalidIdentityException(String.valueOf(e.getMessage()), e);
         }

@@ -1,14 +1,19 @@
 package org.zinder.zircon.node.identity;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.NodeId;
@@ -25,11 +30,29 @@ public final class SeedInvites {
     private static final int MAX_HOST_LENGTH_IN_FILE_NAME = 200;
 
     private final Authority authority;
+    private final Path authorityDirectory;
     private final Path directory;
 
     public SeedInvites(Authority authority, Path authorityDirectory) {
         this.authority = authority;
+        this.authorityDirectory = authorityDirectory;
         this.directory = authorityDirectory.resolve("seeds");
+    }
+
+    /** Creates a network and its seeds' invites, or completes an interrupted call that had the same arguments. */
+    public static SeedInvites initializeNetwork(
+            Path authorityDirectory, List<InetSocketAddress> seeds, int replicaCount) throws IOException {
+        NetworkParameters parameters = new NetworkParameters(seeds, replicaCount);
+        PrivateFiles.createDirectories(authorityDirectory);
+        return new AuthorityDirectory(authorityDirectory).callWithLock(() -> {
+            SeedInvites seedInvites = new SeedInvites(
+                    isPartlyInitialized(authorityDirectory, parameters)
+                            ? Authority.load(authorityDirectory)
+                            : Authority.create(authorityDirectory, seeds, replicaCount),
+                    authorityDirectory);
+            seedInvites.createFiles();
+            return seedInvites;
+        });
     }
 
     public Path getFile(InetSocketAddress seed) {
@@ -38,59 +61,146 @@ public final class SeedInvites {
                 + seed.getPort() + ".invite");
     }
 
-    /** Writes a volunteer invite for each seed. */
+    /** Writes a volunteer invite for each seed that has none. */
     public void createFiles() throws IOException {
-        for (Map.Entry<InetSocketAddress, Invite> minted :
-                mintMissingInvites(List.of(), Bulletin.INITIAL).entrySet()) {
-            minted.getValue().write(getFile(minted.getKey()));
-        }
+        new AuthorityDirectory(authorityDirectory).runWithLock(() -> {
+            Map<InetSocketAddress, Invite> minted = mintMissingInvites(List.of(), Bulletin.INITIAL);
+            recordInvites(minted);
+            for (Map.Entry<InetSocketAddress, Invite> entry : minted.entrySet()) {
+                entry.getValue().write(getFile(entry.getKey()));
+            }
+        });
     }
 
-    /** Returns the value of {@link InviteField#SEED_IDENTITIES}. A seed without a file stays unidentified. */
+    /** Returns the value of {@link InviteField#SEED_IDENTITIES}. A seed that neither a file nor the bulletin identifies stays unidentified. */
     public byte[] readIdentities() throws IOException {
         return SeedIdentities.encode(listSeeds(Map.of()));
     }
 
+    /** The invites in the directory, also those of former seeds. */
+    List<InviteRegistry.Entry> listEntries() throws IOException {
+        Map<Path, String> labelsByFile = new HashMap<>();
+        authority.getSeeds().forEach(seed -> labelsByFile.put(getFile(seed), createLabel(seed)));
+        List<InviteRegistry.Entry> entries = new ArrayList<>();
+        for (Path file : InviteRegistry.listInviteFiles(directory)) {
+            InviteRegistry.Entry entry = InviteRegistry.readEntry(file, authority);
+            entries.add(
+                    new InviteRegistry.Entry(entry.id(), entry.role(), labelsByFile.getOrDefault(file, "former seed")));
+        }
+        return entries;
+    }
+
+    /** Adds the present invites and {@code minted} to the registry, which remembers them when their files are replaced. */
+    void recordInvites(Map<InetSocketAddress, Invite> minted) throws IOException {
+        List<InviteRegistry.Entry> entries = new ArrayList<>(listEntries());
+        minted.forEach((seed, invite) -> entries.add(InviteRegistry.createEntry(invite, createLabel(seed))));
+        new InviteRegistry(authorityDirectory).addEntries(entries);
+    }
+
+    /** Holds a seed's new invite until a bulletin has named it, so that an interruption keeps the previous one. */
+    Path getPendingFile(InetSocketAddress seed) {
+        return directory.resolve(getFile(seed).getFileName() + ".pending");
+    }
+
+    /** Makes each pending invite that the authority's bulletin names the seed's own. */
+    void commitPendingInvites() throws IOException {
+        for (Seed seed : authority.getBulletin().seeds()) {
+            Path pendingFile = getPendingFile(seed.address());
+            if (SmallFiles.isPresent(pendingFile)) {
+                if (readIdentity(pendingFile).equals(seed.identity())) {
+                    authority.renewInvite(Invite.read(pendingFile)).write(getFile(seed.address()));
+                }
+                Files.delete(pendingFile);
+            }
+        }
+    }
+
     /**
-     * Mints, but does not write, an invite for each seed whose own is revoked, and for each without a file that is not
-     * among {@code runningSeeds}. It gets the color that has the fewest seeds.
+     * Mints, but does not write, an invite for each seed whose own is revoked, and for each unidentified one that is not
+     * among {@code runningSeeds}. An address keeps its color, since issued invites tell readers to dial it.
      */
     Map<InetSocketAddress, Invite> mintMissingInvites(List<InetSocketAddress> runningSeeds, TrustPolicy policy)
             throws IOException {
         PrivateFiles.createDirectories(directory);
-        List<Color> usedColors = new ArrayList<>();
-        List<InetSocketAddress> addresses = new ArrayList<>();
-        for (Seed seed : listSeeds(Map.of())) {
-            if (seed.identity() instanceof Seed.Identity(NodeId id, Color color) && !policy.isRevoked(id)) {
-                usedColors.add(color);
-            } else if (seed.identity() != null || !runningSeeds.contains(seed.address())) {
-                addresses.add(seed.address());
-            }
-        }
-        int colorCount = Math.clamp(authority.getSeeds().size() / MIN_SEEDS_PER_COLOR, 1, Color.COUNT);
+        List<Seed> seeds = listSeeds(Map.of());
+        List<Color> usedColors = new ArrayList<>(listColors(seeds));
+        List<Color> formerColors = listColors(identifySeeds(runningSeeds, Map.of()));
+        List<Color> candidates = Color.ALL.stream()
+                .sorted(Comparator.<Color>comparingInt(color -> -Collections.frequency(usedColors, color))
+                        .thenComparingInt(color -> -Collections.frequency(formerColors, color)))
+                .limit(Math.max(1, seeds.size() / MIN_SEEDS_PER_COLOR))
+                .toList();
         Map<InetSocketAddress, Invite> minted = new LinkedHashMap<>();
-        for (InetSocketAddress address : addresses) {
-            Color color = Collections.min(
-                    Color.ALL.subList(0, colorCount),
-                    Comparator.comparingInt(candidate -> Collections.frequency(usedColors, candidate)));
-            usedColors.add(color);
-            minted.put(address, authority.mint(Role.VOLUNTEER, color));
+        for (Seed seed : seeds) {
+            if (seed.identity() instanceof Seed.Identity(NodeId id, Color color)) {
+                if (policy.isRevoked(id)) {
+                    minted.put(seed.address(), authority.mint(Role.VOLUNTEER, color));
+                }
+            } else if (!runningSeeds.contains(seed.address())) {
+                Color color = Collections.min(
+                        candidates, Comparator.comparingInt(candidate -> Collections.frequency(usedColors, candidate)));
+                usedColors.add(color);
+                minted.put(seed.address(), authority.mint(Role.VOLUNTEER, color));
+            }
         }
         return minted;
     }
 
-    /** The authority's seeds, identified by {@code minted} or else by their files. */
+    /** The authority's seeds, identified by {@code minted}, or else by their files or the bulletin. */
     List<Seed> listSeeds(Map<InetSocketAddress, Invite> minted) throws IOException {
+        return identifySeeds(authority.getSeeds(), minted);
+    }
+
+    private static boolean isPartlyInitialized(Path authorityDirectory, NetworkParameters parameters)
+            throws IOException {
+        if (!SmallFiles.isPresent(authorityDirectory.resolve(Authority.KEY_FILE_NAME))) {
+            return false;
+        }
+        Authority existing = Authority.load(authorityDirectory);
+        SeedInvites seedInvites = new SeedInvites(existing, authorityDirectory);
+        return parameters.equals(new NetworkParameters(existing.getSeeds(), existing.getReplicaCount()))
+                && existing.getBulletin().sequence() == 0
+                && Files.notExists(new InviteRegistry(authorityDirectory).getInviteDirectory())
+                && existing.getSeeds().stream().map(seedInvites::getFile).anyMatch(Files::notExists);
+    }
+
+    private static String createLabel(InetSocketAddress seed) {
+        return "seed " + NetUtil.toSocketAddressString(seed);
+    }
+
+    private static List<Color> listColors(List<Seed> seeds) {
+        return seeds.stream()
+                .map(Seed::identity)
+                .filter(Objects::nonNull)
+                .map(Seed.Identity::color)
+                .toList();
+    }
+
+    private List<Seed> identifySeeds(List<InetSocketAddress> addresses, Map<InetSocketAddress, Invite> minted)
+            throws IOException {
         List<Seed> seeds = new ArrayList<>();
-        for (InetSocketAddress address : authority.getSeeds()) {
-            Path file = getFile(address);
-            if (minted.get(address) instanceof Invite invite) {
-                seeds.add(new Seed(address, Seed.Identity.of(invite.getMember())));
-            } else {
-                seeds.add(new Seed(address, SmallFiles.isPresent(file) ? readIdentity(file) : null));
-            }
+        for (InetSocketAddress address : addresses) {
+            seeds.add(new Seed(
+                    address,
+                    minted.get(address) instanceof Invite invite
+                            ? Seed.Identity.of(invite.getMember())
+                            : findIdentity(address)));
         }
         return seeds;
+    }
+
+    /** After a restore or an interruption, the bulletin names seeds whose file is missing or has the revoked predecessor. */
+    private Seed.@Nullable Identity findIdentity(InetSocketAddress address) throws IOException {
+        Bulletin bulletin = authority.getBulletin();
+        Seed.Identity fromFile = SmallFiles.isPresent(getFile(address)) ? readIdentity(getFile(address)) : null;
+        if (fromFile != null && !bulletin.isRevoked(fromFile.id())) {
+            return fromFile;
+        }
+        return bulletin.seeds().stream()
+                .filter(seed -> seed.address().equals(address))
+                .findAny()
+                .map(Seed::identity)
+                .orElse(fromFile);
     }
 
     private Seed.Identity readIdentity(Path file) throws IOException {

@@ -15,6 +15,11 @@ enum Diagnosis {
             "error",
             "The network's authority has revoked this invite, so no node accepts its links. Ask for a new invite, and"
                     + " start with it on a new data directory."),
+    BULLETIN_CONFLICT(
+            "error",
+            "The network's authority has signed diverging bulletins, probably after a restore from an older backup. This node"
+                    + " applies the revocations of all, and nobody can publish if both replaced the stamp key. The operator must save"
+                    + " this node's GET /v1/bulletin as DIR/bulletin, run 'zircon network bulletin', and announce the result."),
     STAMP_KEY_REPLACED(
             "error",
             "The network's authority has replaced the publishers' stamp key, so this node cannot publish. Ask for the new"
@@ -94,13 +99,15 @@ enum Diagnosis {
 
     private boolean appliesTo(NodeStatus status, DiskHealth disk, boolean isNew) {
         boolean hasLinks = status.links().total() > 0;
-        boolean isSettled = hasLinks && !isNew;
+        // The links of a revoked node last only until the peer has sent the bulletin.
+        boolean isSettled = hasLinks && !isNew && !status.membership().revoked();
         boolean donatesDisk = status.role() != Role.READER;
         boolean isReachable = status.reachability() != Reachability.NONE;
         // The size estimate lags behind the links while a network grows.
         int knownSize = Math.max(status.networkSize(), status.links().ring() + 1);
         return switch (this) {
             case INVITE_REVOKED -> status.membership().revoked();
+            case BULLETIN_CONFLICT -> status.membership().bulletinConflict();
             case STAMP_KEY_REPLACED ->
                 status.membership().stampKeyReplaced() && !status.membership().revoked();
             case INVITE_CONFLICT -> status.inviteConflict();

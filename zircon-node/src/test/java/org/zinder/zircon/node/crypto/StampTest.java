@@ -3,8 +3,12 @@ package org.zinder.zircon.node.crypto;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.BulletinSet;
+import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
@@ -23,7 +27,7 @@ class StampTest {
     @Test
     void replacedStampKeyIsRetiredAndItsSuccessorIsCurrent() {
         Authority successor = authority.withBulletin(
-                authority.signBulletin(Bulletin.INITIAL.createSuccessor().withStampKey(authority.getNextStampKey())));
+                authority.signBulletin(authority.replaceStampKey(Bulletin.INITIAL.createSuccessor())));
         Opaque oldStamp = publisher.createStamp(KEY);
         Opaque newStamp = createNode(successor, Role.PUBLISHER).createStamp(KEY);
         assertThat(volunteer.verifyStamp(KEY, newStamp)).isFalse();
@@ -35,6 +39,23 @@ class StampTest {
         assertThat(volunteer.verifyStamp(KEY, oldStamp)).isFalse();
         assertThat(volunteer.verifyRetiredStamp(KEY, oldStamp)).isTrue();
         assertThat(volunteer.verifyRetiredStamp(KEY, newStamp)).isFalse();
+    }
+
+    @Test
+    void divergingStampKeysAreBothRetired() {
+        List<SignedBulletin> diverging = Stream.generate(
+                        () -> authority.signBulletin(authority.replaceStampKey(Bulletin.INITIAL.createSuccessor())))
+                .limit(2)
+                .toList();
+
+        volunteer.setTrustPolicy(BulletinSet.of(diverging.getFirst()).mergeWith(BulletinSet.of(diverging.getLast())));
+
+        for (SignedBulletin signed : diverging) {
+            Opaque stamp =
+                    createNode(authority.withBulletin(signed), Role.PUBLISHER).createStamp(KEY);
+            assertThat(volunteer.verifyStamp(KEY, stamp)).isFalse();
+            assertThat(volunteer.verifyRetiredStamp(KEY, stamp)).isTrue();
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.fuzz.Fixtures;
 import org.zinder.zircon.node.fuzz.FuzzTarget;
@@ -40,8 +41,14 @@ class BulletinFuzzTest implements FuzzTarget {
     void authorityDerivesTheStampKeyOfTheFixture(@TempDir Path directory) throws IOException {
         Files.writeString(directory.resolve(Authority.KEY_FILE_NAME), InviteTest.readFixture("authority-v1.txt"));
 
-        assertThat(network.verifyBulletin(fixture).content().stampKeys())
-                .containsExactly(Authority.load(directory).getNextStampKey());
+        Files.write(directory.resolve(Authority.BULLETIN_FILE_NAME), fixtureText);
+
+        Invite publisher = Authority.load(directory).mintInvite(Role.PUBLISHER);
+
+        Opaque expectedKey =
+                network.verifyBulletin(fixture).content().stampKeys().getFirst();
+        assertThat(publisher.getCredentials().hasStampKey(VerifyingKey.decode(expectedKey.getBytes())))
+                .isTrue();
     }
 
     @Override

@@ -67,17 +67,17 @@ class BulletinIssuerTest {
     void nextBulletinCompletesAnInterruptedRenewal() throws IOException {
         Path file = registry.createInvites(Role.PUBLISHER, 1, "", null).getFirst();
         Invite outdated = Invite.read(file);
-        issuer.issueBulletin(new Changes(List.of(), true, List.of(), null));
+        issueBulletin(new Changes(List.of(), true, List.of(), null));
         outdated.write(file);
 
-        assertThat(issuer.issueBulletin(Changes.ofRevocations(List.of())).publisherInvites())
+        assertThat(issueBulletin(Changes.ofRevocations(List.of())).publisherInvites())
                 .containsExactly(file);
     }
 
     @Test
     void laterBulletinsAndNewInvitesCarryAllEarlierChanges() throws IOException {
         Path volunteer = registry.createInvites(Role.VOLUNTEER, 1, "", null).getFirst();
-        Result first = issuer.issueBulletin(new Changes(List.of(), false, List.of(SECOND_SEED), 500));
+        Result first = issueBulletin(new Changes(List.of(), false, List.of(SECOND_SEED), 500));
         Member seedMember = Invite.read(first.seedInvites().get(SECOND_SEED)).getMember();
 
         SignedBulletin second = revokeInvite(volunteer).bulletin();
@@ -99,7 +99,7 @@ class BulletinIssuerTest {
     void revokedSeedGetsANewInvite() throws IOException {
         InviteRegistry.Entry seed = registry.listEntries().getFirst();
 
-        Result result = issuer.issueBulletin(Changes.ofRevocations(List.of(seed)));
+        Result result = issueBulletin(Changes.ofRevocations(List.of(seed)));
 
         Member successor = Invite.read(result.seedInvites().get(FIRST_SEED)).getMember();
         assertThat(successor.id()).isNotEqualTo(seed.id());
@@ -115,7 +115,7 @@ class BulletinIssuerTest {
         NodeId id = invite.getMember().id();
 
         InviteRegistry.Entry entry = new InviteRegistry(oldDirectory).resolveEntry(id.toString());
-        Result result = new BulletinIssuer(oldDirectory).issueBulletin(Changes.ofRevocations(List.of(entry)));
+        Result result = new BulletinIssuer(oldDirectory).issueBulletin(Changes.ofRevocations(List.of(entry)), _ -> {});
 
         assertThat(result.bulletin().content().isRevoked(id)).isTrue();
         assertThat(result.seedInvites()).isEmpty();
@@ -126,6 +126,10 @@ class BulletinIssuerTest {
     }
 
     private Result revokeInvite(Path file) throws IOException {
-        return issuer.issueBulletin(Changes.ofRevocations(List.of(registry.resolveEntry(file.toString()))));
+        return issueBulletin(Changes.ofRevocations(List.of(registry.resolveEntry(file.toString()))));
+    }
+
+    private Result issueBulletin(Changes changes) throws IOException {
+        return issuer.issueBulletin(changes, _ -> {});
     }
 }

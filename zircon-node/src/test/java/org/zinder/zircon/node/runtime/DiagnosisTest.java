@@ -33,6 +33,8 @@ class DiagnosisTest {
             VOLUNTEER, 60, 30, 100, DIRECT, bad-slot,  unreadable_chunks
             VOLUNTEER, 60, 30, 100, DIRECT, cut,       cut_off
             PUBLISHER, 60,  0,   0, NONE,   revoked,   invite_revoked
+            PUBLISHER, 60,  1,   2, NONE,   revoked,   invite_revoked
+            VOLUNTEER, 60, 30, 100, DIRECT, diverged,  bulletin_conflict
             PUBLISHER, 60, 30, 100, DIRECT, old-key,   stamp_key_replaced
             PUBLISHER, 60, 30, 100, DIRECT, conflict,  invite_conflict
             READER,    60,  0,   0, NONE,   colors,    color_conflict
@@ -58,7 +60,10 @@ class DiagnosisTest {
                 condition.equals("conflict"),
                 condition.equals("colors"),
                 new MembershipStatus(
-                        1, condition.equals("revoked"), condition.equals("old-key") || condition.equals("revoked")),
+                        1,
+                        condition.equals("revoked"),
+                        condition.equals("old-key") || condition.equals("revoked"),
+                        condition.equals("diverged")),
                 new StorageStatus(
                         !condition.equals("unsynced"),
                         condition.startsWith("full"),

@@ -139,14 +139,15 @@ public final class SimulatedCryptography implements Cryptography {
 
     @Override
     public boolean verifyStamp(ChunkKey key, Opaque stamp) {
-        return stamp.equals(new Stamp(key, trustPolicy.stampKeys().size()));
+        return trustPolicy.hasCurrentStampKey()
+                && stamp.equals(new Stamp(key, trustPolicy.stampKeys().size()));
     }
 
     @Override
     public boolean verifyRetiredStamp(ChunkKey key, Opaque stamp) {
         return stamp instanceof Stamp(ChunkKey stampedKey, int index)
                 && stampedKey.equals(key)
-                && index < trustPolicy.stampKeys().size();
+                && (index < trustPolicy.stampKeys().size() || !trustPolicy.hasCurrentStampKey());
     }
 
     @Override

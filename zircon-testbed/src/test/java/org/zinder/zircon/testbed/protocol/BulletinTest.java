@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.membership.BulletinSet;
 import org.zinder.zircon.core.message.BulletinMessage;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Opaque;
@@ -71,6 +74,48 @@ class BulletinTest {
                             getSequence(node) == 2 && Networks.getStatus(node).networkIntact());
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> receiver.getProtocolNode().announceBulletin(signBulletin(first)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void divergingBulletinsAllApplyUntilOneSupersedesThem(int restoredSequence) {
+        try (SimulatedNetwork network = Networks.startNetwork(5, NetworkProfile.REFERENCE, 24)) {
+            List<SimulatedNode> members = List.copyOf(network.getNodes().subList(0, 22));
+            List<SimulatedNode> revoked = List.copyOf(network.getNodes().subList(22, 24));
+            Bulletin lost = Bulletin.INITIAL
+                    .createSuccessor()
+                    .createSuccessor()
+                    .withRevocation(revoked.getFirst().getMember().id());
+            Bulletin restored = Bulletin.INITIAL.withRevocation(
+                    revoked.getLast().getMember().id());
+            while (restored.sequence() < restoredSequence) {
+                restored = restored.createSuccessor();
+            }
+            SimulatedNode joiner = members.get(10);
+            joiner.crash();
+            members.getFirst().getProtocolNode().announceBulletin(signBulletin(lost));
+            network.runFor(SPREAD_TIMEOUT);
+
+            joiner.start();
+            joiner.getProtocolNode().offerBulletin(signBulletin(restored));
+            network.runFor(SPREAD_TIMEOUT);
+
+            network.getNodes().forEach(SimulatedNode::restart);
+            assertRefused(network, revoked);
+            assertThat(revoked)
+                    .allMatch(node -> Networks.getStatus(node).membership().revoked());
+            assertThat(members)
+                    .allMatch(node -> Networks.getStatus(node).membership().bulletinConflict());
+
+            Opaque merged =
+                    signBulletin(BulletinSet.verify(joiner.getProtocolNode().findSignedBulletin(), (_, _) -> true)
+                            .getContent()
+                            .createSuccessor());
+            joiner.getProtocolNode().announceBulletin(merged);
+            assertRefused(network, revoked);
+            assertThat(members)
+                    .allMatch(node -> merged.equals(node.getProtocolNode().findSignedBulletin()));
         }
     }
 

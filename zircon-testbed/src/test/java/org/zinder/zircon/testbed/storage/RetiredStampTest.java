@@ -205,7 +205,7 @@ class RetiredStampTest {
     }
 
     private static Bulletin createBulletin() {
-        return Bulletin.INITIAL.createSuccessor().withStampKey(Opaque.of(new byte[32]));
+        return Bulletin.INITIAL.createSuccessor().withStampKey(Opaque.of(new byte[32]), 0);
     }
 
     private static void replaceStampKey(Archive archive) {

@@ -86,7 +86,7 @@ final class RevocationExperiment {
         Bulletin bulletin = Bulletin.INITIAL
                 .createSuccessor()
                 .withRevocation(revokedNode.getMember().id())
-                .withStampKey(Opaque.of(new byte[STAMP_KEY_SIZE_BYTES]));
+                .withStampKey(Opaque.of(new byte[STAMP_KEY_SIZE_BYTES]), 0);
         for (int count = 0; count < UNUSED_REVOCATION_COUNT; count++) {
             bulletin = bulletin.withRevocation(new NodeId(network.getRandom().nextLong(), 0));
         }

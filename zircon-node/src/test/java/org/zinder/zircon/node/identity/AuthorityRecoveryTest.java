@@ -1,0 +1,211 @@
+package org.zinder.zircon.node.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.membership.BulletinSet;
+import org.zinder.zircon.core.membership.SignedBulletin;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.node.identity.BulletinIssuer.Changes;
+import org.zinder.zircon.node.identity.BulletinIssuer.Result;
+
+/** An authority's directory after a restore, an interruption, a concurrent command or a change of seeds. */
+class AuthorityRecoveryTest {
+    private static final List<InetSocketAddress> SEEDS = IntStream.range(7000, 7008)
+            .mapToObj(port -> InetSocketAddress.createUnresolved("127.0.0.1", port))
+            .toList();
+    private static final InetSocketAddress NEW_SEED = InetSocketAddress.createUnresolved("127.0.0.1", 8000);
+    private static final Changes NO_CHANGES = Changes.ofRevocations(List.of());
+    private static final Changes NEW_STAMP_KEY = new Changes(List.of(), true, List.of(), null);
+    private static final Changes ONLY_NEW_SEED = new Changes(List.of(), false, List.of(NEW_SEED), null);
+
+    @TempDir
+    Path directory;
+
+    private SeedInvites seedInvites;
+    private InviteRegistry registry;
+    private BulletinIssuer issuer;
+    private Path bulletinFile;
+
+    @BeforeEach
+    void createNetwork() throws IOException {
+        seedInvites = SeedInvites.initializeNetwork(directory, SEEDS, 12);
+        registry = new InviteRegistry(directory);
+        issuer = new BulletinIssuer(directory);
+        bulletinFile = directory.resolve(Authority.BULLETIN_FILE_NAME);
+    }
+
+    @Test
+    void restoredAuthorityNeverSupersedesALostChange() throws IOException {
+        SignedBulletin backup = issueBulletin(NO_CHANGES).bulletin();
+        for (Changes lost : List.of(NEW_STAMP_KEY, ONLY_NEW_SEED, new Changes(List.of(), false, List.of(), 500))) {
+            BulletinFile.write(bulletinFile, backup.encoded());
+            BulletinSet announced = BulletinSet.of(issueBulletin(lost).bulletin());
+            BulletinFile.write(bulletinFile, backup.encoded());
+            issueBulletin(NEW_STAMP_KEY);
+
+            assertThat(announced
+                            .mergeWith(BulletinSet.of(issueBulletin(NO_CHANGES).bulletin()))
+                            .hasConflict())
+                    .as("%s", lost)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void nextBulletinMergesTheDivergingOnesOfANode() throws IOException {
+        Path publisher = createPublisher();
+        SignedBulletin backup = issueBulletin(NO_CHANGES).bulletin();
+        issueBulletin(ONLY_NEW_SEED);
+        SignedBulletin lost = issueBulletin(NEW_STAMP_KEY).bulletin();
+        Files.delete(seedInvites.getFile(NEW_SEED));
+        BulletinFile.write(bulletinFile, backup.encoded());
+        Path leaked = createPublisher();
+        BulletinSet ofNode =
+                BulletinSet.of(revokeInvites(List.of(leaked)).bulletin()).mergeWith(BulletinSet.of(lost));
+        BulletinFile.write(bulletinFile, Objects.requireNonNull(ofNode.encode()));
+        assertThatThrownBy(this::createPublisher).hasMessageContaining("diverging bulletins");
+
+        Result result = issueBulletin(NO_CHANGES);
+
+        SignedBulletin merged = result.bulletin();
+        assertThat(ofNode.mergeWith(BulletinSet.of(merged)).listBulletins()).containsExactly(merged);
+        assertThat(merged.content().seeds()).isEqualTo(lost.content().seeds());
+        assertThat(merged.content().stampKeys()).hasSize(3);
+        assertThat(result.publisherInvites()).containsExactly(publisher);
+        assertThat(Authority.load(directory).hasCurrentStampKey(Invite.read(publisher)))
+                .isTrue();
+    }
+
+    @Test
+    void repeatOfAnInterruptedSeedRevocationRevokesOnlyTheRunningInvite() throws IOException {
+        Path seedFile = seedInvites.getFile(SEEDS.getFirst());
+        Member running = Invite.read(seedFile).getMember();
+        Path publisher = createPublisher();
+        Invite publisherInvite = Invite.read(publisher);
+        Files.writeString(publisher, "damaged");
+        assertThatThrownBy(() -> revokeInvites(List.of(seedFile))).hasMessageContaining("not an invite");
+        publisherInvite.write(publisher);
+
+        Result result = revokeInvites(List.of(seedFile));
+
+        assertThat(result.bulletin().content().revocations().size()).isOne();
+        assertThat(result.bulletin().content().isRevoked(running.id())).isTrue();
+        assertThat(result.seedInvites()).containsOnlyKeys(SEEDS.getFirst());
+        assertThat(result.bulletin().content().seeds().getFirst().identity())
+                .isEqualTo(Seed.Identity.of(Invite.read(seedFile).getMember()));
+        assertThat(registry.resolveEntry(running.id().toString()).label()).isEqualTo("seed 127.0.0.1:7000");
+    }
+
+    @Test
+    void invitesAreReportedAgainUntilAReportSucceeds() throws IOException {
+        Path publisher = createPublisher();
+        assertThatThrownBy(() -> issuer.issueBulletin(new Changes(List.of(), true, List.of(NEW_SEED), null), _ -> {
+                    throw new IOException("no space");
+                }))
+                .hasMessage("no space");
+
+        Result repeat = issueBulletin(ONLY_NEW_SEED);
+        Result next = issueBulletin(NO_CHANGES);
+
+        assertThat(repeat.publisherInvites()).containsExactly(publisher);
+        assertThat(repeat.seedInvites()).containsOnlyKeys(NEW_SEED);
+        assertThat(next.publisherInvites()).isEmpty();
+        assertThat(next.seedInvites()).isEmpty();
+    }
+
+    @Test
+    void formerSeedsStayListedAlsoIfAnEarlierReleaseDidNotRecordThem() throws IOException {
+        issueBulletin(ONLY_NEW_SEED);
+        assertThat(registry.listEntries()).hasSize(SEEDS.size() + 1);
+
+        Files.delete(directory.resolve("invites.tsv"));
+
+        assertThat(registry.listEntries()).hasSize(SEEDS.size() + 1);
+    }
+
+    @Test
+    void repeatCompletesAnInterruptedInitialization() throws IOException {
+        List<Color> colors = readSeedColors();
+        Files.delete(seedInvites.getFile(SEEDS.getLast()));
+        assertThatThrownBy(() -> SeedInvites.initializeNetwork(directory, SEEDS, 8))
+                .hasMessageContaining("already holds");
+
+        SeedInvites.initializeNetwork(directory, SEEDS, 12);
+
+        assertThat(readSeedColors()).isEqualTo(colors);
+        assertThatThrownBy(() -> SeedInvites.initializeNetwork(directory, SEEDS, 12))
+                .hasMessageContaining("already holds");
+    }
+
+    @Test
+    void replacedSeedsKeepTheirColors() throws IOException {
+        List<Color> colors = readSeedColors();
+
+        revokeInvites(SEEDS.subList(1, 3).stream().map(seedInvites::getFile).toList());
+
+        assertThat(readSeedColors()).isEqualTo(colors);
+    }
+
+    @Test
+    void newSeedGetsTheColorOfTheFormerOnes() throws IOException {
+        Color color = Color.ALL.getLast();
+        for (InetSocketAddress seed : SEEDS) {
+            Authority.load(directory).mint(Role.VOLUNTEER, color).write(seedInvites.getFile(seed));
+        }
+
+        assertThat(issueBulletin(ONLY_NEW_SEED).bulletin().content().seeds())
+                .singleElement()
+                .matches(seed -> seed.hasColor(color));
+    }
+
+    @Test
+    void inviteThatWaitsForAStampKeyChangeGetsTheNewKey() throws Exception {
+        FutureTask<Path> task = new FutureTask<>(this::createPublisher);
+        new AuthorityDirectory(directory).runWithLock(() -> {
+            Thread thread = Thread.ofPlatform().start(task);
+            while (thread.getState() != Thread.State.BLOCKED && thread.isAlive()) {
+                Thread.onSpinWait();
+            }
+            issueBulletin(NEW_STAMP_KEY);
+        });
+
+        assertThat(Authority.load(directory).hasCurrentStampKey(Invite.read(task.get())))
+                .isTrue();
+    }
+
+    private List<Color> readSeedColors() throws IOException {
+        List<Color> colors = new ArrayList<>();
+        for (InetSocketAddress seed : SEEDS) {
+            colors.add(Invite.read(seedInvites.getFile(seed)).getMember().color());
+        }
+        return colors;
+    }
+
+    private Path createPublisher() throws IOException {
+        return registry.createInvites(Role.PUBLISHER, 1, "", null).getFirst();
+    }
+
+    private Result issueBulletin(Changes changes) throws IOException {
+        return issuer.issueBulletin(changes, _ -> {});
+    }
+
+    private Result revokeInvites(List<Path> files) throws IOException {
+        return issuer.revokeInvites(files.stream().map(Path::toString).toList(), _ -> {});
+    }
+}
