@@ -29,8 +29,9 @@ size and verifies new stamps before its first link, and there is no second forma
 
 The authority's only state is its last signed bulletin, and later stamp keys derive from its key. The danger is a restored backup:
 after a few refused attempts its sequence number overtakes the network's, and it would undo revocations and bring back a leaked
-key. `announce` therefore refuses a bulletin that drops either. Nodes do not apply that rule to each other, because they would then
-disagree for good, depending on which bulletins each had seen.
+key. `announce` therefore refuses a bulletin that drops either. Nodes did not apply that rule to each other, because they would then
+disagree for good, depending on which bulletins each had seen. That lost files, so they now
+[keep diverging bulletins side by side](bug-restored-authority.md).
 
 ## Retired stamp keys
 

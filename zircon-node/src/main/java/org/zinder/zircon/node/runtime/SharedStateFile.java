@@ -1,5 +1,8 @@
 package org.zinder.zircon.node.runtime;
 
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.membership.BulletinSet;
+import org.zinder.zircon.node.identity.VerifyingKey;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -33,6 +36,7 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
     private static final int NETWORK_ID_BYTES = 8;
 
     private final Path file;
+    private final VerifyingKey authorityKey;
     private final FileChannel lockChannel;
 
     /** The guards that this process has had in its sample, so that one which it drops is not merged in again. */
@@ -45,6 +49,7 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
                 .formatHex(Sha256.computeDigest(invite.getCredentials().getAdmissionSecret()), 0, NETWORK_ID_BYTES);
         PrivateFiles.createDirectories(directory);
         this.file = directory.resolve(networkId + ".json");
+        this.authorityKey = invite.getCredentials().getAuthorityKey();
         this.lockChannel = PrivateFiles.openForWriting(directory.resolve(networkId + ".lock"));
     }
 
@@ -58,7 +63,7 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
         return store;
     }
 
-    /** Keeps the guards and the color conflict that other commands have added since this one started. */
+    /** Keeps the guards, the bulletins and the color conflict that other commands have added since this one started. */
     @Override
     public synchronized void writeState(StateStore.SavedState state) throws IOException {
         acquireLock();
@@ -79,7 +84,7 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
                             merged,
                             state.knownPeers(),
                             state.sizeHistory(),
-                            state.bulletin(),
+                            mergeBulletins(state.bulletin(), stored.bulletin()),
                             state.pendingSeed(),
                             false));
         } finally {
@@ -90,6 +95,13 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
     @Override
     public void close() throws IOException {
         lockChannel.close();
+    }
+
+    private @Nullable Opaque mergeBulletins(@Nullable Opaque own, @Nullable Opaque stored) {
+        return Stream.concat(Stream.ofNullable(own), Stream.ofNullable(stored))
+                .map(encoded -> BulletinSet.verify(encoded, authorityKey::verify))
+                .reduce(BulletinSet.EMPTY, BulletinSet::mergeWith)
+                .encode();
     }
 
     private void recordOwnGuards(StateStore.SavedState state) {
