@@ -3,13 +3,18 @@ package org.zinder.zircon.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.runtime.StatusReport;
 import picocli.CommandLine.Option;
 
 /** The {@code --data-dir} mixin, which selects the local node. */
 public final class DataDirectoryOption {
+    private static final Set<String> PERMANENT_PROBLEM_CODES = Set.of("invite_revoked", "color_conflict");
+
     @Option(
             names = "--data-dir",
             paramLabel = "DIR",
@@ -25,6 +30,17 @@ public final class DataDirectoryOption {
     /** Returns the API of the node that runs on the directory, or empty if none runs. */
     public Optional<ApiEndpoint> findEndpoint() throws IOException {
         return new DataDirectory(getPath()).findEndpoint();
+    }
+
+    /** A client of the running node. Fails the command if the node has stopped reading for good, so that no script retries. */
+    ZirconClient connectToUsableNode() throws IOException {
+        ZirconClient client = new ZirconClient(requireEndpoint());
+        for (StatusReport.Problem problem : client.getStatus().problems()) {
+            if (PERMANENT_PROBLEM_CODES.contains(problem.code())) {
+                throw new CommandException(ExitCode.FAILURE, getPath() + ": " + problem.message());
+            }
+        }
+        return client;
     }
 
     /** Like {@link #findEndpoint}, but fails the command if no node runs. */

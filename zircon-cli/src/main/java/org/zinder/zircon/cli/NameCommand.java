@@ -81,7 +81,7 @@ final class NameCommand {
                 throw new IllegalArgumentException(
                         "LINK must have no path, since an edition is a whole file or directory");
             }
-            ZirconClient client = new ZirconClient(dataDirectory.requireEndpoint());
+            ZirconClient client = dataDirectory.connectToUsableNode();
             LinkTarget content = client.resolveLink(target);
             // A link of another network would make the name unreadable.
             new DirectoryClient(client).getLinkInfo(content.link());

@@ -49,14 +49,14 @@ abstract class ReadCommand extends TransferCommand {
             throw new IllegalArgumentException("--seed needs --invite; for a running node, pass it to 'zircon node'");
         }
         if (inviteFile == null) {
-            return new ZirconClient(dataDirectory.requireEndpoint());
+            return dataDirectory.connectToUsableNode();
         }
         Invite invite = Invite.read(inviteFile);
         LibraryPreloader.waitUntilLoaded();
         if (dataDirectory.path != null && dataDirectory.findEndpoint().isPresent()) {
             // A node of another network would answer not-found.
             new DataDirectory(dataDirectory.path).checkInvite(invite);
-            return new ZirconClient(dataDirectory.requireEndpoint());
+            return dataDirectory.connectToUsableNode();
         }
         // Any other role would take the invite's ring position, without the limits of its config.toml.
         if (invite.getMember().role() != Role.READER) {

@@ -127,6 +127,20 @@ class BulletinCommandsTest {
     }
 
     @Test
+    void getThroughARevokedNodeExitsWithOne() throws IOException {
+        NodeConfig config = createConfig(mintInvite("reader"), Map.of());
+        runSuccessfully("network", "revoke", authority, config.inviteFile());
+        runSuccessfully("network", "bulletin", authority, "-o", bulletin);
+        try (var _ = ZirconNode.start(config)) {
+            runCommand("announce", bulletin, "--data-dir", config.dataDirectory())
+                    .assertFailure(75, "no link");
+
+            runCommand("get", LINK, "-o", directory.resolve("copy"), "--data-dir", config.dataDirectory())
+                    .assertFailure(1, "has revoked this invite");
+        }
+    }
+
+    @Test
     void revokedPublisherIsLockedOutAndTheOtherPublishesWithItsNewInvite() throws Exception {
         List<ZirconNode> nodes = new ArrayList<>();
         try (NodeThreads threads = new NodeThreads(2);

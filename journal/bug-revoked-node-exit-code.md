@@ -1,0 +1,13 @@
+# `get` through a revoked node exited with 75
+
+**Found by** an independent test of the operator's tools. A script would retry without end.
+
+**Cause.** Only a command with its own node looked for the revocation. A revoked node also reported `cut_off` and other problems for each
+link that lasted just long enough to deliver the bulletin.
+
+**Fix.** Reading commands ask the node's status first, and exit with 1 for `invite_revoked` or `color_conflict`. A revoked node reports no
+problem that presumes lasting links.
+
+**Cost.** One local request per command. The HTTP API still answers 503.
+
+**Tests.** `BulletinCommandsTest.getThroughARevokedNodeExitsWithOne` and `DiagnosisTest`.
