@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.runtime.NodeHooks;
 import org.zinder.zircon.node.runtime.NodeThreads;
 import org.zinder.zircon.node.runtime.ZirconNode;
@@ -30,7 +31,7 @@ record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
                 Math.toIntExact(settings.uploadBytesPerSecond()),
                 Math.toIntExact(settings.pathCacheBytes()),
                 false,
-                List.of());
+                listAddedSeeds(Invite.read(entry.toDataDirectory().getInviteFile())));
         AtomicBoolean disconnected = new AtomicBoolean();
         NodeHooks hooks = new NodeHooks(network.createHandlers(address, disconnected::get), UnaryOperator.identity());
         try {
@@ -50,6 +51,11 @@ record HostedNode(ZirconNode node, AtomicBoolean disconnected) {
 
     void close() {
         node.close();
+    }
+
+    /** The seeds that {@link NodeProvisioner#assignSeeds} wrote, if the invite's bulletin would replace them. */
+    private static List<InetSocketAddress> listAddedSeeds(Invite invite) {
+        return invite.findSignedBulletin().isPresent() ? invite.getSeeds() : List.of();
     }
 
     private static String describeBindFailure(int port, BindException cause) throws IOException {
