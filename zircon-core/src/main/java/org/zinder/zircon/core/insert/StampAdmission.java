@@ -1,6 +1,8 @@
 package org.zinder.zircon.core.insert;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -8,6 +10,7 @@ import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /**
@@ -21,9 +24,13 @@ public final class StampAdmission {
      */
     private static final int MAX_HOLDER_DISTANCE = 256;
 
+    /** Keys share the slots, so a lost proof is only sent again by the next handoff. */
+    private static final int PROOF_SLOT_COUNT = 4096;
+
     private final Cryptography cryptography;
     private final IntSupplier networkSize;
     private final Function<ChunkKey, List<Member>> listedHolders;
+    private final Map<Integer, Opaque> singleProofsBySlot = new HashMap<>(0);
 
     public StampAdmission(
             Cryptography cryptography, IntSupplier networkSize, Function<ChunkKey, List<Member>> listedHolders) {
@@ -36,6 +43,29 @@ public final class StampAdmission {
         return cryptography.verifyStamp(chunk.getKey(), chunk.stamp())
                 || (countHolders(chunk) >= StampedChunk.POSSESSION_PROOF_COUNT
                         && cryptography.verifyRetiredStamp(chunk.getKey(), chunk.stamp()));
+    }
+
+    /**
+     * Two distant holders may have no link to each other, so each hands the chunk off with its own proof. This keeps the
+     * first proof, and adds it to the chunk of the second holder.
+     */
+    public StampedChunk combineProofs(StampedChunk chunk) {
+        ChunkKey key = chunk.getKey();
+        if (chunk.possessionProofs().size() != 1) {
+            return chunk;
+        }
+        Opaque proof = chunk.possessionProofs().getFirst();
+        if (!(cryptography.verifyPossession(key, proof) instanceof Member signer && isNear(signer, key))) {
+            return chunk;
+        }
+        int slot = Math.floorMod(key.hashCode(), PROOF_SLOT_COUNT);
+        if (singleProofsBySlot.get(slot) instanceof Opaque earlier
+                && cryptography.verifyPossession(key, earlier) instanceof Member earlierSigner
+                && !earlierSigner.equals(signer)) {
+            return new StampedChunk(chunk.chunk(), chunk.stamp(), List.of(earlier, proof));
+        }
+        singleProofsBySlot.put(slot, proof);
+        return chunk;
     }
 
     private long countHolders(StampedChunk chunk) {

@@ -29,11 +29,10 @@ final class PossessionProofs {
     }
 
     /**
-     * Passes on a chunk that others admit, or runs {@code onFailure} if no second holder answers. May do so at once. If
-     * {@code neighborhoodHasCopy}, this node's proof can suffice, since the recipients know the second holder.
+     * Passes on the chunk with the proofs that it needs, possibly at once. If no second holder answers, it has only this
+     * node's proof, since the recipients may know another holder.
      */
-    void attachIfNeeded(
-            StampedChunk stored, boolean neighborhoodHasCopy, Consumer<StampedChunk> callback, Runnable onFailure) {
+    void attachIfNeeded(StampedChunk stored, Consumer<StampedChunk> callback) {
         Cryptography cryptography = context.host().cryptography();
         ChunkKey key = stored.getKey();
         if (!cryptography.verifyRetiredStamp(key, stored.stamp())) {
@@ -43,8 +42,7 @@ final class PossessionProofs {
         Consumer<List<Opaque>> onProofs =
                 proofs -> callback.accept(new StampedChunk(stored.chunk(), stored.stamp(), proofs));
         Consumer<Opaque> onProof = proof -> onProofs.accept(List.of(cryptography.signPossession(key), proof));
-        Runnable onNoProof =
-                neighborhoodHasCopy ? () -> onProofs.accept(List.of(cryptography.signPossession(key))) : onFailure;
+        Runnable onNoProof = () -> onProofs.accept(List.of(cryptography.signPossession(key)));
         NeighborView view = context.getView();
         NodeSet preferred =
                 view.selectNodes(neighbor -> neighbor.getMember().id().equals(lastHolder));

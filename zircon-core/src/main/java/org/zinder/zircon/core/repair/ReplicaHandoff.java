@@ -119,7 +119,7 @@ final class ReplicaHandoff {
         remoteCounter.countAllColors(key, (ownColorCount, otherColorsCount) -> {
             int copyCount = Math.min(ownColorCount, otherColorsCount);
             if (ownColorCount == 0 || otherColorsCount == 0) {
-                insertChunk(key, Math.max(ownColorCount, otherColorsCount) > 0, completion);
+                insertChunk(key, completion);
             } else if (copyCount != RemoteCounter.UNKNOWN_COUNT && copyCount < StampedChunk.POSSESSION_PROOF_COUNT) {
                 insertUnlessReplicated(key, completion);
             } else {
@@ -135,12 +135,12 @@ final class ReplicaHandoff {
             if (replicated) {
                 completion.run();
             } else {
-                insertChunk(key, /* neighborhoodHasCopy= */ true, completion);
+                insertChunk(key, completion);
             }
         });
     }
 
-    private void insertChunk(ChunkKey key, boolean neighborhoodHasCopy, Runnable completion) {
+    private void insertChunk(ChunkKey key, Runnable completion) {
         context.getStore().read(key, stored -> {
             if (stored == null) {
                 completion.run();
@@ -148,8 +148,7 @@ final class ReplicaHandoff {
             }
             // The next sweep counts again, so a false acknowledgement has no effect.
             failed = true;
-            proofs.attachIfNeeded(
-                    stored, neighborhoodHasCopy, admissible -> routeInsert(admissible, completion), completion);
+            proofs.attachIfNeeded(stored, proven -> routeInsert(proven, completion));
         });
     }
 

@@ -69,6 +69,11 @@ final class QueryHandler {
                 : new Answer.NetworkFull();
     }
 
+    /** See {@link StampAdmission#combineProofs}. */
+    StampedChunk combineProofs(StampedChunk stampedChunk) {
+        return stamps.combineProofs(stampedChunk);
+    }
+
     boolean verifyStamp(StampedChunk stampedChunk) {
         boolean valid = stamps.admitsChunk(stampedChunk);
         if (!valid) {

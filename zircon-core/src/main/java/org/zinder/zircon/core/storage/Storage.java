@@ -169,7 +169,8 @@ public final class Storage {
         space.refreshIfOutdated();
     }
 
-    private void insertChunk(StampedChunk stampedChunk, Consumer<Answer> callback) {
+    private void insertChunk(StampedChunk received, Consumer<Answer> callback) {
+        StampedChunk stampedChunk = handler.combineProofs(received);
         if (inserts.canAdmit(stampedChunk.getKey()) && handler.verifyStamp(stampedChunk)) {
             inserts.insertChunk(stampedChunk, callback);
         } else {

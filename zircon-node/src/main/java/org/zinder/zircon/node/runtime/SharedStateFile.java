@@ -1,8 +1,5 @@
 package org.zinder.zircon.node.runtime;
 
-import org.zinder.zircon.core.model.Opaque;
-import org.zinder.zircon.core.membership.BulletinSet;
-import org.zinder.zircon.node.identity.VerifyingKey;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,10 +16,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.membership.BulletinSet;
 import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.identity.PrivateFiles;
+import org.zinder.zircon.node.identity.VerifyingKey;
 
 /**
  * A reader's state file for one network, which concurrent commands share. Until it lists a guard, one command has it to

@@ -29,9 +29,11 @@ class SavedBulletinsTest {
         List<NodeId> revoked = List.of(new NodeId(1, 0), new NodeId(2, 0));
         try (SharedStateFile file = new SharedStateFile(directory, invite)) {
             for (NodeId id : revoked) {
-                SignedBulletin signed = authority.signBulletin(Bulletin.INITIAL.createSuccessor().withRevocation(id));
+                SignedBulletin signed = authority.signBulletin(
+                        Bulletin.INITIAL.createSuccessor().withRevocation(id));
                 file.openStore(Runnable::run)
-                        .save(new SavedState(Color.RED, null, List.of(), List.of(), SizeHistory.UNKNOWN, signed.encoded()));
+                        .save(new SavedState(
+                                Color.RED, null, List.of(), List.of(), SizeHistory.UNKNOWN, signed.encoded()));
             }
 
             FileStateStore reopened = file.openStore(Runnable::run);

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
@@ -103,6 +104,58 @@ class RetiredStampTest {
             distantHolder.restart();
 
             assertThat(archive.runUntilReplicated(Duration.ofHours(1))).isTrue();
+        }
+    }
+
+    @Test
+    void twoDistantHoldersWithoutALinkCombineTheirProofs() {
+        try (Archive archive = new Archive(10, 150)) {
+            replaceStampKey(archive);
+            ChunkKey key = new ChunkKey(0, 1, 2, 3);
+            archive.keys.add(key);
+            for (long location : List.of(Long.MAX_VALUE / 2, Long.MIN_VALUE / 2)) {
+                SimulatedNode holder =
+                        archive.listReplicaSet(new ChunkKey(location, 0, 0, 0)).getFirst();
+                holder.getChunkStore().putChunk(SimulatedCryptography.stampChunk(new SimulatedChunk(key)));
+                holder.restart();
+            }
+
+            assertThat(archive.runUntilReplicated(Duration.ofHours(1))).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a last copy looks like a new chunk with a leaked key",
+            withExceptions = AssertionError.class)
+    void lastCopyIsRepairedWithoutAnyWitness() {
+        try (Archive archive = new Archive(11, 24)) {
+            archive.preloadChunks(1);
+            List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
+            replaceStampKey(archive);
+
+            holders.subList(1, holders.size())
+                    .forEach(holder -> holder.getChunkStore().wipeChunks());
+            archive.network.getNodes().forEach(SimulatedNode::restart);
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(30))).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "two members with a leaked key pass for holders", withExceptions = AssertionError.class)
+    void twoMembersGetNothingNewStored() {
+        try (Archive archive = new Archive(12, 24)) {
+            replaceStampKey(archive);
+            StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+            List<Opaque> proofs =
+                    List.of(signAsNewMember(archive, chunk.getKey()), signAsNewMember(archive, chunk.getKey()));
+
+            assertThat(sendStore(
+                            archive,
+                            archive.listReplicaSet(chunk.getKey()).getFirst(),
+                            new StampedChunk(chunk.chunk(), chunk.stamp(), proofs)))
+                    .isFalse();
         }
     }
 
