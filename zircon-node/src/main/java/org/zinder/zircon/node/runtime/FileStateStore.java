@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.host.StateStore;
-import org.zinder.zircon.core.membership.SignedBulletin;
+import org.zinder.zircon.core.membership.BulletinSet;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
@@ -105,7 +105,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
     void verifyBulletin(VerifyingKey authorityKey) {
         if (initialState != null && initialState.bulletin() instanceof Opaque bulletin) {
             try {
-                SignedBulletin.verify(bulletin, authorityKey::verify);
+                BulletinSet.verify(bulletin, authorityKey::verify);
             } catch (IllegalArgumentException exception) {
                 throw createDamageError(file, exception);
             }
