@@ -67,7 +67,7 @@ final class CheckCommand extends LinkCommand {
                         file.minReplicaCount() < 0 ? "?" : file.minReplicaCount(),
                         file.chunkCount(),
                         Units.formatBytes(file.sizeBytes()),
-                        file.path());
+                        file.chunkCount() == 0 ? "(the listing or the search index)" : file.path());
     }
 
     private void printEstimate(List<FileHealth> samples, HealthSummary summary) {
@@ -117,7 +117,8 @@ final class CheckCommand extends LinkCommand {
                 .println(
                         switch (summary.state()) {
                             case INTACT -> "Intact: every chunk has a replica.";
-                            case RECOVERABLE -> "Recoverable: parity replaces the chunks that have no replica.";
+                            case RECOVERABLE ->
+                                "Recoverable: every file can be read, but some chunks have no confirmed replica.";
                             case UNKNOWN -> "Unknown: some counts timed out; retry later.";
                             case LOST -> "Lost: more chunks are missing than parity can replace; publish again.";
                         });

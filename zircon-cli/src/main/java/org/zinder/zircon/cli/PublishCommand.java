@@ -87,9 +87,7 @@ abstract class PublishCommand extends TransferCommand {
         if (name != null) {
             update.setName(name);
         }
-        if (update.hasLinkWithPath()) {
-            printNotice("adding LINK/PATH can let the collection's readers read everything else in LINK");
-        }
+
         FileLink base = nameKey == null ? parseBase() : nameKey.getLink();
         CollectionPublisher.Result result;
         try (ProgressBar progressBar = createProgressBar()) {

@@ -54,9 +54,9 @@ public final class EditionWriter {
                         : SearchRows.encodeDocument(entry, documentId));
         SortedSet<byte[]> oldPrefixes = listPostingPrefixes(oldRow == null ? null : EntryRows.decodeEntry(oldRow));
         for (byte[] prefix : listPostingPrefixes(entry)) {
-            if (!oldPrefixes.remove(prefix)) {
-                postings.recordChange(prefix, documentId, false);
-            }
+            // An earlier release may have indexed the old entry under fewer terms, so a kept one is written again.
+            oldPrefixes.remove(prefix);
+            postings.recordChange(prefix, documentId, false);
         }
         oldPrefixes.forEach(prefix -> postings.recordChange(prefix, documentId, true));
     }

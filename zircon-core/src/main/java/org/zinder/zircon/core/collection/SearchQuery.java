@@ -2,9 +2,12 @@ package org.zinder.zircon.core.collection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.zinder.zircon.core.table.KeyRange;
 
 /** Words that a file's path or description must all contain. A word that ends in {@code *} matches as a prefix. */
@@ -13,15 +16,17 @@ public final class SearchQuery {
 
     private static final int MAX_TEXT_LENGTH = 500;
 
+    /** A dictionary splits these scripts into words, and it splits an incomplete word at arbitrary places. */
+    private static final Pattern UNSPACED_LETTER = Pattern.compile("[\\p{IsThai}\\p{IsLao}\\p{IsKhmer}\\p{IsMyanmar}]");
+
+    private static final Pattern UNSPACED_PREFIX = Pattern.compile("[\\p{L}\\p{M}\\p{N}]*" + UNSPACED_LETTER + "\\*$");
+
     private final TermAnalyzer analyzer;
     private final String directoryPrefix;
     private final Set<Term> terms = new LinkedHashSet<>();
+    private final List<String> unspacedPrefixes = new ArrayList<>();
 
-    record Term(String text, boolean isPrefix) {
-        KeyRange getPostingRange() {
-            return KeyRange.ofPrefix(isPrefix ? text.getBytes(UTF_8) : SearchRows.encodeTermPrefix(text));
-        }
-    }
+    record Term(String text, boolean isPrefix) {}
 
     /** Matches only files whose paths start with {@code directoryPrefix}. */
     public SearchQuery(String text, String directoryPrefix, TermAnalyzer analyzer) {
@@ -32,6 +37,13 @@ public final class SearchQuery {
         this.analyzer = analyzer;
         this.directoryPrefix = directoryPrefix;
         for (String word : text.split("(?U)\\s+", -1)) {
+            Matcher unspacedPrefix = UNSPACED_PREFIX.matcher(word);
+            if (unspacedPrefix.find()) {
+                analyzer.extractQueryTerms(word.substring(0, unspacedPrefix.start()))
+                        .forEach(term -> terms.add(new Term(term, false)));
+                addUnspacedPrefix(analyzer.extractQueryTerms(unspacedPrefix.group()));
+                continue;
+            }
             List<String> wordTerms = analyzer.extractQueryTerms(word);
             for (int index = 0; index < wordTerms.size(); index++) {
                 terms.add(new Term(wordTerms.get(index), word.endsWith("*") && index + 1 == wordTerms.size()));
@@ -40,6 +52,17 @@ public final class SearchQuery {
         if (terms.isEmpty()) {
             throw new IllegalArgumentException("a search needs at least one word with a letter or a digit");
         }
+    }
+
+    private void addUnspacedPrefix(List<String> parts) {
+        for (String part : parts) {
+            boolean isUnspaced = UNSPACED_LETTER.matcher(part).find();
+            terms.add(new Term(part, isUnspaced));
+            if (isUnspaced) {
+                break;
+            }
+        }
+        unspacedPrefixes.add(String.join("", parts));
     }
 
     public String getDirectoryPrefix() {
@@ -52,9 +75,21 @@ public final class SearchQuery {
         }
         Set<String> itemTerms = analyzer.extractIndexTerms(item.getSearchText());
         return terms.stream()
-                .allMatch(term -> term.isPrefix()
-                        ? itemTerms.stream().anyMatch(text -> text.startsWith(term.text()))
-                        : itemTerms.contains(term.text()));
+                        .allMatch(term -> term.isPrefix()
+                                ? itemTerms.stream().anyMatch(text -> text.startsWith(term.text()))
+                                : itemTerms.contains(term.text()))
+                && unspacedPrefixes.stream()
+                        .allMatch(prefix -> String.join("", analyzer.extractQueryTerms(item.getSearchText()))
+                                .contains(prefix));
+    }
+
+    /** Every document that matches {@code term} has a posting in one of these ranges. */
+    List<KeyRange> listPostingRanges(Term term) {
+        return term.isPrefix()
+                ? List.of(KeyRange.ofPrefix(term.text().getBytes(UTF_8)))
+                : analyzer.listStoredTerms(term.text()).stream()
+                        .map(text -> KeyRange.ofPrefix(SearchRows.encodeTermPrefix(text)))
+                        .toList();
     }
 
     /** The terms that every match has: those of the query, and those of the directory's path. */

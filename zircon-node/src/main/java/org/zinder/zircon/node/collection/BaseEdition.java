@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.collection.CollectionReader;
 import org.zinder.zircon.core.collection.CollectionRoot;
+import org.zinder.zircon.core.collection.Description;
 import org.zinder.zircon.core.file.ContentKind;
+import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.node.client.DirectoryClient;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.transfer.PageCache;
+import org.zinder.zircon.node.transfer.TransferException;
 
 /** The link that an edition builds on. Anything but a collection has no pages to share, and reads as an empty one. */
 final class BaseEdition implements AutoCloseable {
@@ -59,6 +62,25 @@ final class BaseEdition implements AutoCloseable {
             directories.listEntries(new LinkTarget(link, ""), entries::add);
         }
         return entries;
+    }
+
+    /** What a {@code put} replaces in a base that is not a collection. A lost listing must not prevent that. */
+    List<CollectionEntry> listReplacedEntries() throws IOException {
+        if (info.metadata().kind() == ContentKind.FILE) {
+            return List.of(new CollectionEntry(new FileEntry(getName(), 0, 0, link), null, Description.NONE));
+        }
+        try {
+            return listPackedEntries();
+        } catch (TransferException e) {
+            if (e.getReason() != TransferException.Reason.NOT_FOUND) {
+                throw e;
+            }
+            return List.of();
+        }
+    }
+
+    boolean hasLink(FileLink other) {
+        return other.equals(link);
     }
 
     @Override

@@ -1,22 +1,27 @@
 package org.zinder.zircon.node.collection;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.Description;
+import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.files.FileErrors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvReadFeature;
 import tools.jackson.dataformat.csv.CsvSchema;
@@ -24,9 +29,14 @@ import tools.jackson.dataformat.csv.CsvSchema;
 /** A table of paths with their descriptions and links, as a spreadsheet saves it: CSV in UTF-8 with a header row. */
 public final class CatalogFile {
     private static final List<String> COLUMN_NAMES = List.of("path", "title", "author", "year", "language", "link");
-    private static final int MAX_HEADER_LENGTH = 65_536;
-    private static final Pattern SEPARATOR = Pattern.compile("[,;\t]");
-    private static final Pattern QUOTED_FIELD = Pattern.compile("\"[^\"]*\"");
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
+
+    /** A byte order mark, and the line with which Excel names a separator. */
+    private static final Pattern PREAMBLE = Pattern.compile("\\A\uFEFF?(?:\"?sep=[,;\t]\"?\\R)?");
+
+    private static final Pattern FIRST_ROW = Pattern.compile("\\A(?:\"[^\"]*+\"|[^\\r\\n])*+");
+    private static final String QUOTING_HINT =
+            "; put a field that starts with a double quote in double quotes, and double those inside it";
     private static final Pattern WHITE_SPACE = Pattern.compile("(?U)[\\s\\p{Cc}]+");
 
     private final CollectionUpdate update;
@@ -46,8 +56,8 @@ public final class CatalogFile {
     public static List<String> readInto(CollectionUpdate update, Path file) throws IOException {
         CatalogFile catalog = new CatalogFile(update);
         FileErrors.runWithPath(file, () -> {
-            try (BufferedReader reader = Files.newBufferedReader(file)) {
-                catalog.readRows(reader);
+            try {
+                catalog.readRows(PREAMBLE.matcher(Files.readString(file)).replaceFirst(""));
             } catch (CharacterCodingException e) {
                 throw new IllegalArgumentException(file + " is not UTF-8 text; save it as 'CSV UTF-8'", e);
             } catch (IllegalArgumentException e) {
@@ -59,35 +69,61 @@ public final class CatalogFile {
                 .toList();
     }
 
-    private void readRows(BufferedReader reader) throws IOException {
-        CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(findSeparator(reader));
-        try (MappingIterator<List<String>> rows = new CsvMapper()
-                .readerForListOf(String.class)
-                .with(schema)
-                .with(CsvReadFeature.WRAP_AS_ARRAY)
-                .with(CsvReadFeature.TRIM_SPACES)
-                .readValues(reader)) {
+    /**
+     * Spaces around a field are padding if a person typed them, and part of a name if a spreadsheet saved them. So the
+     * text is read both ways, unless its header is padded.
+     */
+    private void readRows(String text) throws IOException {
+        char separator = findSeparator(text);
+        try (MappingIterator<List<String>> rows = openRows(text, separator, true)) {
             readHeader(rows.hasNextValue() ? rows.nextValue() : List.of());
+            Map<Long, String> spacedPaths = findSpacedPaths(text, separator);
             for (rowNumber = 2; rows.hasNextValue(); rowNumber++) {
-                readRow(rows.nextValue());
+                readRow(rows.nextValue(), spacedPaths.get(rowNumber), separator);
             }
         } catch (JacksonException e) {
-            if (e.getCause() instanceof IOException cause) {
-                throw cause;
-            }
-            throw new IllegalArgumentException(e.getOriginalMessage(), e);
+            throw new IllegalArgumentException(e.getOriginalMessage() + QUOTING_HINT, e);
         }
     }
 
-    /** Skips a byte order mark, and returns the header's first separator, which depends on a spreadsheet's locale. */
-    private static char findSeparator(BufferedReader reader) throws IOException {
-        char[] start = new char[MAX_HEADER_LENGTH];
-        reader.mark(start.length + 1);
-        String text = new String(start, 0, Math.max(0, reader.read(start)));
-        reader.reset();
-        var _ = reader.skip(text.startsWith("\uFEFF") ? 1 : 0);
-        Matcher separator = SEPARATOR.matcher(QUOTED_FIELD.matcher(text).replaceAll(""));
-        return separator.find() ? separator.group().charAt(0) : ',';
+    private static MappingIterator<List<String>> openRows(String text, char separator, boolean trimsSpaces) {
+        ObjectReader reader = new CsvMapper()
+                .readerForListOf(String.class)
+                .with(CsvSchema.emptySchema().withColumnSeparator(separator))
+                .with(CsvReadFeature.WRAP_AS_ARRAY);
+        return (trimsSpaces ? reader.with(CsvReadFeature.TRIM_SPACES) : reader).readValues(text);
+    }
+
+    /** The path cells that have surrounding spaces, by their row numbers. */
+    private Map<Long, String> findSpacedPaths(String text, char separator) throws IOException {
+        Map<Long, String> spacedPaths = new HashMap<>();
+        try (MappingIterator<List<String>> rows = openRows(text, separator, false)) {
+            boolean isPadded = rows.nextValue().stream().anyMatch(cell -> !cell.equals(cell.trim()));
+            for (long number = 2; !isPadded && rows.hasNextValue(); number++) {
+                String path = getCell(rows.nextValue(), "path");
+                if (!path.equals(path.trim())) {
+                    spacedPaths.put(number, path);
+                }
+            }
+        } catch (JacksonException ignored) {
+            // The text is valid only with padding, or the other reading reports the error with its row.
+        }
+        return spacedPaths;
+    }
+
+    /** The separator depends on a spreadsheet's locale. It is the one next to the header's cell {@code path}. */
+    private static char findSeparator(String text) {
+        String headerText = FIRST_ROW
+                .matcher(text)
+                .results()
+                .findFirst()
+                .map(MatchResult::group)
+                .orElse("");
+        return SEPARATORS.stream()
+                .filter(separator -> Stream.of(headerText.split(separator.toString(), -1))
+                        .anyMatch(cell -> normalizeSpace(cell.replace('"', ' ')).equalsIgnoreCase("path")))
+                .findFirst()
+                .orElse(',');
     }
 
     private void readHeader(List<String> cells) {
@@ -101,7 +137,7 @@ public final class CatalogFile {
         }
     }
 
-    private void readRow(List<String> cells) {
+    private void readRow(List<String> cells, @Nullable String spacedPath, char separator) {
         if (cells.stream().allMatch(cell -> normalizeSpace(cell).isEmpty())) {
             return;
         }
@@ -109,17 +145,31 @@ public final class CatalogFile {
             throw new IllegalArgumentException("expected " + header.size() + " fields, got " + cells.size()
                     + "; put a field that contains the separator in double quotes");
         }
-        String path = CollectionUpdate.requirePath(getCell(cells, "path"));
+        if (separator == '\t'
+                && cells.stream()
+                        .anyMatch(cell -> cell.contains("\t") && cell.lines().count() > 1)) {
+            throw new IllegalArgumentException("a double quote makes one field of several rows" + QUOTING_HINT);
+        }
+        String trimmedPath = CollectionUpdate.requirePath(getCell(cells, "path"));
         String link = getCell(cells, "link");
+        String path = trimmedPath;
+        if (link.isBlank()
+                && spacedPath != null
+                && spacedPath.trim().equals(trimmedPath)
+                && EntryPaths.isValid(spacedPath)) {
+            path = spacedPath;
+            update.setTrimmedPath(path, trimmedPath);
+        }
         if (!paths.add(path) && !path.endsWith("/")) {
             throw new IllegalArgumentException("an earlier row has the path '" + path + "' too");
         }
-        if (!link.isBlank()) {
-            update.addLink(path, LinkTarget.parse(link));
-        }
+
         Description description = new Description(
                 getText(cells, "title"), getText(cells, "author"), getText(cells, "year"), getText(cells, "language"));
-        if (link.isBlank() || !description.equals(Description.NONE)) {
+        if (!link.isBlank()) {
+            update.addLink(path, LinkTarget.parse(link), path.endsWith("/") ? description : Description.NONE);
+        }
+        if (link.isBlank() || !(path.endsWith("/") || description.equals(Description.NONE))) {
             update.setDescription(path, description);
         }
     }

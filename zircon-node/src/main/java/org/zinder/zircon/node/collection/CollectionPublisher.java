@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.ChangeSet;
 import org.zinder.zircon.core.collection.CollectionRoot;
@@ -13,8 +14,9 @@ import org.zinder.zircon.core.collection.EditionWriter;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.core.name.NameKey;
-import org.zinder.zircon.node.client.DirectoryClient;
+import org.zinder.zircon.node.client.LocalFiles;
 import org.zinder.zircon.node.client.ProgressListener;
+import org.zinder.zircon.node.client.SourceChangedException;
 import org.zinder.zircon.node.client.SourceFile;
 import org.zinder.zircon.node.client.Uploader;
 import org.zinder.zircon.node.client.ZirconClient;
@@ -30,7 +32,7 @@ public final class CollectionPublisher {
     private static final int MAX_ATTEMPTS = 5;
 
     private final ZirconClient client;
-    private final DirectoryClient directories;
+
     private final Path stateDirectory;
     private final ProgressListener listener;
 
@@ -60,20 +62,21 @@ public final class CollectionPublisher {
         this.client = client;
         this.stateDirectory = stateDirectory;
         this.listener = listener;
-        directories = new DirectoryClient(client);
     }
 
     /** What {@link #publishEdition} would change. It reads pages of {@code base}, and sends nothing. */
     public Changes previewEdition(@Nullable FileLink base, CollectionUpdate update) throws IOException {
-        try (BaseEdition edition = new BaseEdition(client, resolveBase(base))) {
-            return describeChanges(planEdition(edition, update));
+        LinkImporter importer = new LinkImporter(client);
+        try (BaseEdition edition = new BaseEdition(client, resolveBase(base, importer))) {
+            return describeChanges(planEdition(edition, update, importer));
         }
     }
 
     /** Applies {@code update} to {@code base}, which is a collection, a packed directory, or null for a first edition. */
     public Result publishEdition(@Nullable FileLink base, CollectionUpdate update) throws IOException {
         PackJournal journal = openJournal(update, base);
-        Result result = saveEdition(resolveBase(base), update, journal);
+        LinkImporter importer = new LinkImporter(client);
+        Result result = saveEdition(resolveBase(base, importer), update, importer, journal);
         deleteJournal(journal);
         return result;
     }
@@ -84,9 +87,13 @@ public final class CollectionPublisher {
      */
     public Result publishToName(NameKey key, CollectionUpdate update) throws IOException {
         PackJournal journal = openJournal(update, key.getLink());
+        LinkImporter importer = new LinkImporter(client);
         for (int attemptCount = 1; ; attemptCount++) {
             FileLink base = findCurrentEdition(key).orElse(null);
-            Result result = saveEdition(base, update, journal);
+            if (base != null) {
+                importer.pinEdition(key.getLink(), base);
+            }
+            Result result = saveEdition(base, update, importer, journal);
             try {
                 long number = client.publishEdition(key, result.link(), base).number();
                 deleteJournal(journal);
@@ -104,21 +111,29 @@ public final class CollectionPublisher {
         return client.findEditionLink(key.getLink());
     }
 
-    private @Nullable FileLink resolveBase(@Nullable FileLink base) throws IOException {
-        return base == null ? null : client.resolveLink(base);
+    private @Nullable FileLink resolveBase(@Nullable FileLink base, LinkImporter importer) throws IOException {
+        if (base == null) {
+            return null;
+        }
+        FileLink edition = client.resolveLink(base);
+        importer.pinEdition(base, edition);
+        return edition;
     }
 
-    private Result saveEdition(@Nullable FileLink base, CollectionUpdate update, PackJournal journal)
+    private Result saveEdition(
+            @Nullable FileLink base, CollectionUpdate update, LinkImporter importer, PackJournal journal)
             throws IOException {
         try (BaseEdition edition = new BaseEdition(client, base)) {
-            EditionPlan plan = planEdition(edition, update);
+            EditionPlan plan = planEdition(edition, update, importer);
             String name = update.findName().orElse(edition.getName());
             if (base != null && edition.isCollection() && plan.changes().isEmpty() && name.equals(edition.getName())) {
+                plan.verifyUnsentFiles();
                 return new Result(base, name, describeChanges(plan), 0, null);
             }
             try (PackUploader uploader =
                     new PackUploader(client, stateDirectory, journal, listener, plan.getNewContentBytes())) {
                 plan.uploadContent(uploader, journal);
+                plan.verifyUnsentFiles();
                 CollectionRoot root = EditionWriter.writeEdition(
                         plan.changes(), FoldingAnalyzer.INSTANCE, new PagePackSink(uploader));
                 FileLink link = client.publish(Metadata.ofDirectory(name), new ByteArrayInputStream(root.encode()));
@@ -129,14 +144,22 @@ public final class CollectionPublisher {
                         uploader.getSubmittedBytes() - plan.getNewContentBytes(),
                         null);
             }
+        } catch (SourceChangedException e) {
+            if (update.replacesAll()) {
+                new HashCache(
+                                stateDirectory,
+                                update.getSources().getFirst().source().getRoot(),
+                                Instant.now())
+                        .discardRecord(e.getFile());
+            }
+            throw e;
         }
     }
 
-    private EditionPlan planEdition(BaseEdition base, CollectionUpdate update) throws IOException {
-        EditionPlanner planner = new EditionPlanner(base.getReader());
-        new LinkImporter(directories)
-                .importLinks(update.getLinks(), base.getReader())
-                .forEach(planner::addEntry);
+    private EditionPlan planEdition(BaseEdition base, CollectionUpdate update, LinkImporter importer)
+            throws IOException {
+        EditionPlanner planner = new EditionPlanner(
+                base.getReader(), update.replacesAll() ? base.listReplacedEntries() : base.listPackedEntries());
         for (CollectionUpdate.SourceAddition source : update.getSources()) {
             if (update.replacesAll()) {
                 HashCache cache = new HashCache(stateDirectory, source.source().getRoot(), Instant.now());
@@ -146,7 +169,8 @@ public final class CollectionPublisher {
                 planner.addSource(source, SourceFile::computeHash);
             }
         }
-        planner.removePaths(update.getRemovedPaths(), update.replacesAll() ? List.of() : base.listPackedEntries());
+        importer.importLinks(update.getLinks(), base, planner);
+        planner.removePaths(update.getRemovedPaths(), !update.replacesAll());
         return planner.createPlan(update);
     }
 
@@ -155,7 +179,16 @@ public final class CollectionPublisher {
         String resumeId = update.replacesAll()
                 ? update.getSources().getFirst().source().getRoot().toString()
                 : collection == null ? update.findName().orElse("") : collection.getId();
-        return new PackJournal(stateDirectory, client.getEndpoint(), resumeId);
+        String[] sourceIds = Stream.concat(
+                        update.getSources().stream()
+                                .map(source -> source.source().getRoot().toString()),
+                        update.replacesAll()
+                                ? Stream.<String>empty()
+                                : update.getLinks().stream()
+                                        .map(link -> link.target().link().getId()))
+                .sorted()
+                .toArray(String[]::new);
+        return new PackJournal(stateDirectory, client.getEndpoint(), resumeId, LocalFiles.computeHashName(sourceIds));
     }
 
     private void deleteJournal(PackJournal journal) {
@@ -163,6 +196,6 @@ public final class CollectionPublisher {
     }
 
     private static Changes describeChanges(EditionPlan plan) {
-        return new Changes(plan.changes().listFileChanges(), plan.getNewContentBytes());
+        return new Changes(plan.fileChanges(), plan.getNewContentBytes());
     }
 }

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.collection;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class CollectionUpdate {
     private final List<SourceAddition> sources = new ArrayList<>();
     private final List<LinkAddition> links = new ArrayList<>();
     private final Map<String, Description> descriptions = new LinkedHashMap<>();
+    private final Map<String, String> trimmedPaths = new HashMap<>();
     private final Set<String> removedPaths = new LinkedHashSet<>();
     private boolean replacesAll;
     private @Nullable String name;
@@ -28,7 +30,7 @@ public final class CollectionUpdate {
     record SourceAddition(String prefix, LocalSource source) {}
 
     /** If {@code path} is empty or ends in a slash, the target's own name is appended to it. */
-    record LinkAddition(String path, LinkTarget target) {}
+    record LinkAddition(String path, LinkTarget target, Description description) {}
 
     /** An update whose edition has the files of {@code directory} and whatever else is added, and no other entry. */
     public static CollectionUpdate replaceWith(LocalSource directory) {
@@ -48,11 +50,17 @@ public final class CollectionUpdate {
     }
 
     /**
-     * Adds a published file or directory without fetching its content. A name's link stands for its current edition.
+     * Adds a published file or directory without fetching its content. If {@code target} has a path, its files are
+     * copied instead, so that readers get no key to the rest of its link. A name's link stands for its current edition.
      * If {@code path} is empty or ends in a slash, the target keeps its own name in that directory.
      */
     public CollectionUpdate addLink(String path, LinkTarget target) {
-        links.add(new LinkAddition(requirePathOrRoot(path), target));
+        return addLink(path, target, Description.NONE);
+    }
+
+    /** {@code description} replaces that of the target unless it is {@link Description#NONE}. */
+    CollectionUpdate addLink(String path, LinkTarget target, Description description) {
+        links.add(new LinkAddition(requirePathOrRoot(path), target, description));
         return this;
     }
 
@@ -74,9 +82,15 @@ public final class CollectionUpdate {
         return this;
     }
 
-    /** Whether a link with a path was added. Its entries can give readers the rest of that link's content too. */
-    public boolean hasLinkWithPath() {
-        return links.stream().anyMatch(link -> !link.target().path().isEmpty());
+    /** Lets the description of {@code path} apply to {@code trimmedPath} if there is no file at {@code path}. */
+    void setTrimmedPath(String path, String trimmedPath) {
+        trimmedPaths.put(path, trimmedPath);
+    }
+
+    List<String> listSpellings(String describedPath) {
+        return trimmedPaths.get(describedPath) instanceof String trimmedPath
+                ? List.of(describedPath, trimmedPath)
+                : List.of(describedPath);
     }
 
     List<SourceAddition> getSources() {

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.collection;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.collection.ChangeSet;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.collection.CollectionReader;
@@ -20,8 +22,10 @@ import org.zinder.zircon.core.collection.Description;
 import org.zinder.zircon.core.collection.EditionComparison;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.client.SourceFile;
 import org.zinder.zircon.node.transfer.ParallelMapper;
+import org.zinder.zircon.node.transfer.PathResolver;
 import org.zinder.zircon.node.transfer.TransferException;
 
 /** Compares an update with its base edition, without sending anything. */
@@ -29,13 +33,20 @@ final class EditionPlanner {
     /** More threads would make a spinning disk seek, and gain little on others. */
     private static final int HASH_THREAD_COUNT = 4;
 
+    private static final ContentHash EMPTY_HASH = new ContentHash(Sha256.computeDigest(new byte[0]));
+
     private final CollectionReader base;
+    private final SortedMap<String, CollectionEntry> packedEntries = new TreeMap<>();
     private final SortedMap<String, CollectionEntry> entries = new TreeMap<>();
-    private final Map<ContentHash, SourceFile> filesByHash = new HashMap<>();
+    private final Map<ContentHash, PackMember> filesByHash = new HashMap<>();
+    private final List<PackMember.LocalFile> localFiles = new ArrayList<>();
+    private final Set<String> describedPaths = new HashSet<>();
     private final Set<String> removedPaths = new HashSet<>();
 
-    EditionPlanner(CollectionReader base) {
+    /** {@code packedEntries} are those of a base that is not a collection, for which {@code base} is empty. */
+    EditionPlanner(CollectionReader base, List<CollectionEntry> packedEntries) {
         this.base = base;
+        packedEntries.forEach(entry -> this.packedEntries.put(entry.getPath(), entry));
     }
 
     void addSource(
@@ -51,10 +62,23 @@ final class EditionPlanner {
                         Description.NONE));
         for (int index = 0; index < files.size(); index++) {
             addEntry(hashedEntries.get(index));
-            if (hashedEntries.get(index).hash() instanceof ContentHash hash) {
-                filesByHash.putIfAbsent(hash, files.get(index));
+            if (!files.get(index).isEmptyDirectory()) {
+                ContentHash hash =
+                        Objects.requireNonNullElse(hashedEntries.get(index).hash(), EMPTY_HASH);
+                localFiles.add(new PackMember.LocalFile(files.get(index), hash));
+                filesByHash.putIfAbsent(hash, localFiles.getLast());
             }
         }
+        if (files.isEmpty() && !addition.prefix().isEmpty()) {
+            addEntry(new CollectionEntry(new FileEntry(addition.prefix(), 0, 0), null, Description.NONE));
+        }
+    }
+
+    /** Adds {@code entry} with a copy of its content, which is read once here and once more if it must be sent. */
+    void addCopy(CollectionEntry entry, PackMember content, ContentHash hash) {
+        addEntry(new CollectionEntry(
+                new FileEntry(entry.getPath(), 0, content.getSizeBytes()), hash, entry.description()));
+        filesByHash.putIfAbsent(hash, content);
     }
 
     void addEntry(CollectionEntry entry) {
@@ -64,13 +88,18 @@ final class EditionPlanner {
         }
     }
 
-    /** Removes {@code paths} from the base edition and from {@code packedEntries}, and keeps the rest of those. */
-    void removePaths(Set<String> paths, List<CollectionEntry> packedEntries) throws IOException {
-        for (String path : paths) {
+    /** Removes {@code paths} from the base edition, and with {@code keepsBase} keeps the rest of a packed one. */
+    void removePaths(Set<String> paths, boolean keepsBase) throws IOException {
+        for (String givenPath : paths) {
+            String ending = givenPath.endsWith("/") ? "/" : "";
+            String path = PathResolver.findNormalForm(
+                            this::isInBase, givenPath.substring(0, givenPath.length() - ending.length()))
+                    .map(found -> found + ending)
+                    .orElse(givenPath);
             String prefix = EntryPaths.toPrefix(path);
             List<CollectionEntry> removedEntries = base.listEntries(prefix, "").readAll();
             base.findEntry(path).ifPresent(removedEntries::add);
-            packedEntries.stream()
+            packedEntries.values().stream()
                     .filter(entry ->
                             entry.getPath().equals(path) || entry.getPath().startsWith(prefix))
                     .forEach(removedEntries::add);
@@ -80,8 +109,8 @@ final class EditionPlanner {
             }
             removedEntries.forEach(entry -> removedPaths.add(entry.getPath()));
         }
-        packedEntries.stream()
-                .filter(entry -> !removedPaths.contains(entry.getPath()))
+        packedEntries.values().stream()
+                .filter(entry -> keepsBase && !removedPaths.contains(entry.getPath()))
                 .forEach(entry -> entries.putIfAbsent(entry.getPath(), entry));
     }
 
@@ -93,7 +122,7 @@ final class EditionPlanner {
             entries.keySet().retainAll(removedPaths);
         }
         for (CollectionEntry oldEntry : base.findEntries(entries.keySet()).values()) {
-            boolean isDescribed = update.getDescriptions().containsKey(oldEntry.getPath());
+            boolean isDescribed = describedPaths.contains(oldEntry.getPath());
             entries.computeIfPresent(oldEntry.getPath(), (_, entry) -> inheritFields(entry, oldEntry, isDescribed));
         }
         Map<ContentHash, CollectionEntry> publishedEntries =
@@ -108,7 +137,28 @@ final class EditionPlanner {
             throw new IllegalArgumentException(
                     "'" + conflict.get() + "' would be both a file and a directory; remove one first");
         }
-        return new EditionPlan(changes, listUnpublishedFiles());
+        SequencedMap<ContentHash, PackMember> newFiles = listUnpublishedFiles();
+        return new EditionPlan(
+                changes,
+                packedEntries.isEmpty() ? changes.listFileChanges() : compareWithPackedEntries(),
+                newFiles,
+                localFiles.stream()
+                        .filter(file -> !file.equals(newFiles.get(file.hash())))
+                        .toList());
+    }
+
+    /** A packed directory has no hashes, so a file that is sent again counts as changed. */
+    private List<ChangeSet.FileChange> compareWithPackedEntries() {
+        return Stream.concat(packedEntries.keySet().stream(), entries.keySet().stream())
+                .distinct()
+                .sorted()
+                .filter(path -> !path.endsWith("/") && !Objects.equals(packedEntries.get(path), entries.get(path)))
+                .map(path -> new ChangeSet.FileChange(
+                        !packedEntries.containsKey(path)
+                                ? ChangeSet.Kind.ADDED
+                                : entries.containsKey(path) ? ChangeSet.Kind.CHANGED : ChangeSet.Kind.REMOVED,
+                        path))
+                .toList();
     }
 
     private void applyDescriptions(CollectionUpdate update) throws IOException {
@@ -119,13 +169,44 @@ final class EditionPlanner {
                     .toList();
             entries.putAll(base.findEntries(keptPaths));
         }
-        update.getDescriptions().forEach((path, description) -> {
-            if (path.endsWith("/")
-                    || entries.computeIfPresent(path, (_, entry) -> entry.withDescription(description)) == null) {
-                throw new IllegalArgumentException(
-                        "the catalog describes '" + path + "', but the collection would have no file with this path");
+        for (Map.Entry<String, Description> row : update.getDescriptions().entrySet()) {
+            CollectionEntry entry = findDescribedEntry(row.getKey(), update);
+            if (!describedPaths.add(entry.getPath())) {
+                throw new IllegalArgumentException("two rows of the catalog describe '" + entry.getPath() + "'");
             }
-        });
+            entries.put(entry.getPath(), entry.withDescription(row.getValue()));
+        }
+    }
+
+    private CollectionEntry findDescribedEntry(String givenPath, CollectionUpdate update) throws IOException {
+        boolean keepsBase = !update.replacesAll();
+        for (String spelling : update.listSpellings(givenPath)) {
+            Optional<String> path = PathResolver.findNormalForm(
+                    candidate -> containsPath(entries, candidate) || (keepsBase && isInBase(candidate)), spelling);
+            if (path.isPresent() && entries.get(path.get()) instanceof CollectionEntry entry) {
+                return entry;
+            }
+            if (path.isPresent()
+                    && keepsBase
+                    && !removedPaths.contains(path.get())
+                    && base.findEntry(path.get()).orElse(null) instanceof CollectionEntry entry) {
+                return entry;
+            }
+        }
+        throw new IllegalArgumentException(
+                "the catalog describes '" + givenPath + "', but the collection would have no file with this path");
+    }
+
+    private boolean isInBase(String path) throws IOException {
+        return containsPath(packedEntries, path)
+                || base.findEntry(path).isPresent()
+                || base.containsDirectory(path + "/");
+    }
+
+    /** In every order of strings, '0' follows the slash. */
+    private static boolean containsPath(SortedMap<String, CollectionEntry> entries, String path) {
+        return entries.containsKey(path)
+                || !entries.subMap(path + "/", path + "0").isEmpty();
     }
 
     private static CollectionEntry inheritFields(CollectionEntry entry, CollectionEntry oldEntry, boolean isDescribed) {
@@ -138,8 +219,8 @@ final class EditionPlanner {
     }
 
     /** In path order, so that neighbors in a directory become neighbors in a pack. */
-    private SequencedMap<ContentHash, SourceFile> listUnpublishedFiles() {
-        SequencedMap<ContentHash, SourceFile> files = new LinkedHashMap<>();
+    private SequencedMap<ContentHash, PackMember> listUnpublishedFiles() {
+        SequencedMap<ContentHash, PackMember> files = new LinkedHashMap<>();
         for (CollectionEntry entry : entries.values()) {
             if (entry.lacksSource() && entry.hash() instanceof ContentHash hash) {
                 files.put(hash, Objects.requireNonNull(filesByHash.get(hash)));

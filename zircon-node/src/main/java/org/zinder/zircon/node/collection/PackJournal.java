@@ -6,17 +6,21 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -31,7 +35,8 @@ import org.zinder.zircon.node.identity.PrivateFiles;
 /**
  * The packs of an unfinished edition. A pack is one link that holds several files or pages, and is identified by the
  * hashes of these members. Each line has the members' ids, and once the pack is saved its encrypted link. A lost or
- * damaged line only makes the next attempt send that pack again.
+ * damaged line only makes the next attempt send that pack again. Each set of sources has its own file, so that finishing
+ * one command keeps the work of another. A command reads all files of its collection, since its sources may have grown.
  */
 final class PackJournal {
     private static final Pattern LINE = Pattern.compile("([0-9a-f]+) ([0-9a-f]*)");
@@ -39,21 +44,47 @@ final class PackJournal {
 
     private final Path stateDirectory;
     private final Path path;
+    private final List<Path> otherPaths = new ArrayList<>();
+    private final Set<String> usedMemberIds = new HashSet<>();
     private final Map<String, String> encryptedLinksByMemberIds = new LinkedHashMap<>();
 
     /** The name depends on the node's API token, because packs that are saved in one network are not in another. */
-    PackJournal(Path stateDirectory, ApiEndpoint endpoint, String resumeId) throws IOException {
+    PackJournal(Path stateDirectory, ApiEndpoint endpoint, String resumeId, String sourceId) throws IOException {
         this.stateDirectory = stateDirectory;
-        path = stateDirectory.resolve(LocalFiles.computeHashName(endpoint.token(), resumeId) + ".packs");
-        byte[] text =
-                Files.isRegularFile(path) ? FileErrors.callWithPath(path, () -> Files.readAllBytes(path)) : new byte[0];
-        new String(text, UTF_8)
-                .lines()
-                .map(LINE::matcher)
-                .filter(line -> line.matches()
-                        && line.group(1).length() % ID_LENGTH == 0
-                        && line.group(2).length() % 2 == 0)
-                .forEach(line -> encryptedLinksByMemberIds.put(line.group(1), line.group(2)));
+        String prefix = LocalFiles.computeHashName(endpoint.token(), resumeId);
+        path = stateDirectory.resolve(prefix + "-" + sourceId + ".packs");
+        encryptedLinksByMemberIds.putAll(readLines(path));
+        usedMemberIds.addAll(encryptedLinksByMemberIds.keySet());
+        if (Files.isDirectory(stateDirectory)) {
+            try (DirectoryStream<Path> journals = Files.newDirectoryStream(stateDirectory, prefix + "*.packs")) {
+                journals.forEach(otherPaths::add);
+            }
+        }
+        otherPaths.remove(path);
+        for (Path otherPath : otherPaths) {
+            readLines(otherPath)
+                    .forEach((memberIds, link) -> encryptedLinksByMemberIds.merge(
+                            memberIds, link, (own, other) -> own.isEmpty() ? other : own));
+        }
+    }
+
+    private static Map<String, String> readLines(Path file) throws IOException {
+        Map<String, String> links = new LinkedHashMap<>();
+        try {
+            new String(
+                            FileErrors.callWithPath(
+                                    file, () -> Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0]),
+                            UTF_8)
+                    .lines()
+                    .map(LINE::matcher)
+                    .filter(line -> line.matches()
+                            && line.group(1).length() % ID_LENGTH == 0
+                            && line.group(2).length() % 2 == 0)
+                    .forEach(line -> links.put(line.group(1), line.group(2)));
+        } catch (NoSuchFileException ignored) {
+            // Its command has just finished.
+        }
+        return links;
     }
 
     /** The started packs that consist of {@code hashes} only, without overlap. Forming them again lets them resume. */
@@ -79,6 +110,7 @@ final class PackJournal {
     }
 
     synchronized Optional<FileLink> findLink(List<ContentHash> members) {
+        usedMemberIds.add(encodeIds(members));
         return Optional.ofNullable(encryptedLinksByMemberIds.get(encodeIds(members)))
                 .flatMap(text ->
                         createCipher(members).decryptValue(HexFormat.of().parseHex(text)))
@@ -95,15 +127,30 @@ final class PackJournal {
                 HexFormat.of().formatHex(createCipher(members).encryptValue(link.toBytes())));
     }
 
-    /** Deletes the journal, and passes the ids of the packs that never finished to {@code onAbandonedPack}. */
+    /**
+     * Deletes this command's packs from every file, so that content that is added again is sent again. Passes the ids of
+     * those that never finished to {@code onAbandonedPack}.
+     */
     synchronized void delete(Consumer<String> onAbandonedPack) {
-        encryptedLinksByMemberIds.forEach((memberIds, link) -> {
-            if (link.isEmpty()) {
-                onAbandonedPack.accept(memberIds);
-            }
-        });
+        usedMemberIds.stream()
+                .filter(memberIds -> "".equals(encryptedLinksByMemberIds.get(memberIds)))
+                .forEach(onAbandonedPack);
         try {
             Files.deleteIfExists(path);
+            for (Path otherPath : otherPaths) {
+                Map<String, String> links = readLines(otherPath);
+                boolean isChanged = links.keySet().removeAll(usedMemberIds);
+                if (isChanged && links.isEmpty()) {
+                    Files.deleteIfExists(otherPath);
+                } else if (isChanged) {
+                    PrivateFiles.replace(
+                            otherPath,
+                            links.entrySet().stream()
+                                    .map(line -> formatLine(line.getKey(), line.getValue()))
+                                    .collect(Collectors.joining())
+                                    .getBytes(UTF_8));
+                }
+            }
         } catch (IOException ignored) {
             // Failing would lose the link of a finished edition.
         }
@@ -121,13 +168,17 @@ final class PackJournal {
         }
         PrivateFiles.createDirectories(stateDirectory);
         try (FileChannel channel = PrivateFiles.openForWriting(path)) {
-            // The line break comes first, so that it also ends a line that a crash has truncated.
-            byte[] line = ("\n" + memberIds + " " + encryptedLink).getBytes(UTF_8);
+            byte[] line = formatLine(memberIds, encryptedLink).getBytes(UTF_8);
             FileErrors.runWithPath(
                     path,
                     () -> Channels.newOutputStream(channel.position(channel.size()))
                             .write(line));
         }
+    }
+
+    /** The line break comes first, so that it also ends a line that a crash has truncated. */
+    private static String formatLine(String memberIds, String encryptedLink) {
+        return "\n" + memberIds + " " + encryptedLink;
     }
 
     private static RecordCipher createCipher(List<ContentHash> members) {

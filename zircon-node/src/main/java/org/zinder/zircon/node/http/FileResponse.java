@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileEntry;
@@ -147,9 +148,16 @@ final class FileResponse {
      */
     private static String computeEntityTag(Resource resource) {
         FileEntry file = resource.content();
-        String location = file.source() == null
-                ? resource.target().link().getId() + "/" + resource.target().path()
-                : file.source().getId() + " " + file.offset() + " " + file.sizeBytes();
+        LinkTarget target = resource.target();
+        String location;
+        if (resource.directory() || target.path().isEmpty()) {
+            location = target.link().getId() + "/" + target.path();
+        } else if (file.sizeBytes() == 0) {
+            location = "";
+        } else {
+            location = Objects.requireNonNullElse(file.source(), target.link()).getId() + " " + file.offset() + " "
+                    + file.sizeBytes();
+        }
         byte[] digest = Sha256.computeDigest(location.getBytes(UTF_8));
         return '"' + HexFormat.of().formatHex(digest, 0, ENTITY_TAG_BYTES) + '"';
     }

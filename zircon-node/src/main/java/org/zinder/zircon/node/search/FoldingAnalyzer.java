@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
@@ -22,8 +24,8 @@ import org.zinder.zircon.core.collection.TermAnalyzer;
 
 /**
  * One analysis for all languages: ICU's word boundaries and folding, Arabic and Persian letter variants, Arabic
- * affixes, and character pairs for Chinese, Japanese and Korean. Published indexes hold its terms, so a change to it is
- * a change of the collection format. Thread-safe.
+ * affixes, and character pairs for Chinese, Japanese and Korean. Published indexes hold its terms, so a change may add
+ * index terms, but must keep the others and the query terms. Thread-safe.
  */
 public final class FoldingAnalyzer implements TermAnalyzer {
     public static final FoldingAnalyzer INSTANCE = new FoldingAnalyzer();
@@ -38,24 +40,102 @@ public final class FoldingAnalyzer implements TermAnalyzer {
     /** Apostrophes, and invisible characters such as the Persian half space. People type words with or without them. */
     private static final Pattern JOINERS = Pattern.compile("['’‘`ʼʻʾʿ\\p{Cf}]");
 
-    private final Analyzer indexAnalyzer = createAnalyzer(true);
-    private final Analyzer queryAnalyzer = createAnalyzer(false);
+    /** Typed in place of an apostrophe. In a query they separate words, since older indexes have only those parts. */
+    private static final Pattern APOSTROPHE_SUBSTITUTES = Pattern.compile("[´＇′]");
+
+    private static final Pattern WORD = Pattern.compile("[^\\s\\p{Z}\\p{P}\\p{S}\\p{Cc}]+");
+    private static final Pattern JOINED_WORD = Pattern.compile("(?:" + JOINERS + "|[^\\s\\p{Z}\\p{P}\\p{S}\\p{Cc}])++");
+    private static final int MAX_JOINED_PART_COUNT = 4;
+    private static final Pattern ARABIC_LETTER = Pattern.compile("\\p{IsArabic}");
+    private static final String ARABIC_ARTICLE = "ال";
+
+    /** Those that {@link ArabicStemFilter} removes. */
+    private static final List<String> ARABIC_PREFIXES = List.of(ARABIC_ARTICLE, "وال", "بال", "كال", "فال", "لل", "و");
+
+    private final Analyzer indexAnalyzer = createAnalyzer(true, true);
+    private final Analyzer unstemmedAnalyzer = createAnalyzer(true, false);
+    private final Analyzer queryAnalyzer = createAnalyzer(false, true);
 
     private FoldingAnalyzer() {}
 
     @Override
     public Set<String> extractIndexTerms(String text) {
-        String joinedText = JOINERS.matcher(text).replaceAll("");
-        Set<String> terms = new HashSet<>(extractTerms(indexAnalyzer, joinedText));
-        if (joinedText.length() < text.length()) {
-            terms.addAll(extractTerms(indexAnalyzer, JOINERS.matcher(text).replaceAll(" ")));
+        Set<String> terms = new HashSet<>();
+        for (String spelling : listSpellings(text)) {
+            terms.addAll(extractTerms(indexAnalyzer, spelling));
+            // ICU gives a digit the script of the preceding word, and a query has no such context.
+            WORD.matcher(Normalizer.normalize(spelling, Normalizer.Form.NFKC))
+                    .results()
+                    .map(MatchResult::group)
+                    .filter(FoldingAnalyzer::dependsOnContext)
+                    .forEach(word -> terms.addAll(extractTerms(indexAnalyzer, word)));
+            if (ARABIC_LETTER.matcher(spelling).find()) {
+                extractTerms(unstemmedAnalyzer, spelling).stream()
+                        .filter(ARABIC_LETTER.asPredicate())
+                        .forEach(word -> addArabicForms(word, terms));
+            }
         }
         return terms;
+    }
+
+    /** The text with all joiners removed, with all as separators, and each run of the parts of a word with several. */
+    private static Set<String> listSpellings(String text) {
+        Set<String> spellings = new HashSet<>();
+        for (String variant :
+                new HashSet<>(List.of(text, APOSTROPHE_SUBSTITUTES.matcher(text).replaceAll("'")))) {
+            spellings.add(JOINERS.matcher(variant).replaceAll(""));
+            if (JOINERS.matcher(variant).find()) {
+                spellings.add(JOINERS.matcher(variant).replaceAll(" "));
+                JOINED_WORD
+                        .matcher(variant)
+                        .results()
+                        .forEach(word -> addRuns(List.of(JOINERS.split(word.group())), spellings));
+            }
+        }
+        return spellings;
+    }
+
+    private static void addRuns(List<String> parts, Set<String> spellings) {
+        for (int start = 0; start < parts.size(); start++) {
+            for (int end = start + 2; end <= Math.min(parts.size(), start + MAX_JOINED_PART_COUNT); end++) {
+                spellings.add(String.join("", parts.subList(start, end)));
+            }
+        }
+    }
+
+    private static boolean dependsOnContext(String word) {
+        int first = word.codePointAt(0);
+        return !Character.isLetter(first) || Character.UnicodeScript.of(first) == Character.UnicodeScript.COMMON;
+    }
+
+    /**
+     * The stemmer removes one prefix only, and cannot tell it from a word's own first letters. So a word is indexed as
+     * written and without each possible prefix, and each of these by its stem with and without the article.
+     */
+    private void addArabicForms(String word, Set<String> terms) {
+        Stream.concat(
+                        Stream.of(word),
+                        ARABIC_PREFIXES.stream()
+                                .filter(prefix -> word.startsWith(prefix) && word.length() >= prefix.length() + 2)
+                                .map(prefix -> word.substring(prefix.length())))
+                .forEach(form -> {
+                    terms.add(form);
+                    terms.addAll(extractTerms(indexAnalyzer, form + " " + ARABIC_ARTICLE + form));
+                });
     }
 
     @Override
     public List<String> extractQueryTerms(String text) {
         return extractTerms(queryAnalyzer, JOINERS.matcher(text).replaceAll(""));
+    }
+
+    /** Release 0.2.0 indexed one stem, which keeps a word's initial waw only if the word has the article. */
+    @Override
+    public List<String> listStoredTerms(String queryTerm) {
+        if (queryTerm.length() < 2 || !ARABIC_LETTER.matcher(queryTerm).lookingAt()) {
+            return List.of(queryTerm);
+        }
+        return List.of(queryTerm, queryTerm.startsWith("و") ? queryTerm.substring(1) : "و" + queryTerm);
     }
 
     private static List<String> extractTerms(Analyzer analyzer, String text) {
@@ -79,7 +159,7 @@ public final class FoldingAnalyzer implements TermAnalyzer {
     }
 
     /** An index also has single CJK characters, so that a query of one character matches. */
-    private static Analyzer createAnalyzer(boolean emitsUnigrams) {
+    private static Analyzer createAnalyzer(boolean emitsUnigrams, boolean stemsArabic) {
         return new Analyzer() {
             @Override
             protected TokenStreamComponents createComponents(String fieldName) {
@@ -87,7 +167,9 @@ public final class FoldingAnalyzer implements TermAnalyzer {
                 TokenStream folded =
                         new PersianNormalizationFilter(new ArabicNormalizationFilter(new ICUFoldingFilter(tokenizer)));
                 return new TokenStreamComponents(
-                        tokenizer, new CJKBigramFilter(new ArabicStemFilter(folded), CJK_SCRIPTS, emitsUnigrams));
+                        tokenizer,
+                        new CJKBigramFilter(
+                                stemsArabic ? new ArabicStemFilter(folded) : folded, CJK_SCRIPTS, emitsUnigrams));
             }
         };
     }

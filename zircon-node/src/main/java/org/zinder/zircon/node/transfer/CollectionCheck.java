@@ -1,11 +1,9 @@
 package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.core.file.FileLink;
@@ -15,22 +13,21 @@ import org.zinder.zircon.core.table.PageAddress;
 import org.zinder.zircon.core.table.PageReference;
 import org.zinder.zircon.core.table.Table;
 
-/**
- * Counts the replicas of a collection's files and pages, with one {@link HealthCheck} for each link that holds some.
- * The summary counts a chunk again if a later file repeats it, so that memory stays constant.
- */
-final class CollectionCheck implements AutoCloseable {
-    private static final int MAX_OPEN_CHECK_COUNT = 32;
-
+/** Counts the replicas of a collection's files and pages, which are ranges of many links. */
+final class CollectionCheck {
     private final OpenCollection collection;
-    private final SequencedMap<FileLink, SourceCheck> openChecks = new LinkedHashMap<>();
-    private HealthSummary summary = new HealthSummary(HealthState.INTACT, 0, 0, new TreeMap<>(), 0);
+    private final SharedContent root;
+    private final HealthCheck check;
 
-    /** {@code check} accepts only ranges from {@code nextOffset} on. */
-    private record SourceCheck(HealthCheck check, long nextOffset) {}
+    /** The latest link of version 1 whose root could not be read. Its further files need not wait for that again. */
+    private @Nullable FileLink failedLink;
 
-    private CollectionCheck(OpenCollection collection) {
+    private HealthState failureState = HealthState.UNKNOWN;
+
+    private CollectionCheck(OpenCollection collection, SharedContent root, HealthCheck check) {
         this.collection = collection;
+        this.root = root;
+        this.check = check;
     }
 
     /** Checks {@code root} and {@code files}, and with {@code includesPages} the whole catalog and search index. */
@@ -41,71 +38,60 @@ final class CollectionCheck implements AutoCloseable {
             boolean includesPages,
             Consumer<FileHealth> onFile)
             throws IOException {
-        try (CollectionCheck check = new CollectionCheck(collection);
-                HealthCheck rootCheck = new HealthCheck(root.getTree(), root.getSizeBytes())) {
-            rootCheck.checkRange(new FileEntry("", 0, root.getSizeBytes()));
-            for (FileEntry file; (file = files.readNext()) != null; ) {
-                onFile.accept(
-                        (file.source() == null ? rootCheck : check.getCheck(file.source(), file)).checkFile(file));
-            }
+        try (HealthCheck check = new HealthCheck()) {
+            CollectionCheck edition = new CollectionCheck(collection, root, check);
+            check.addState(edition.measureRange(new FileEntry("", 0, root.getSizeBytes()))
+                    .state());
+            check.checkFiles(files, edition::measureRange, onFile);
+            HealthState pageState = HealthState.INTACT;
             for (Table table : includesPages ? collection.getReader().root().listTables() : List.<Table>of()) {
                 for (Level level : table.getLevels()) {
-                    check.checkLevel(level);
+                    pageState = pageState.combine(edition.measureLevel(level));
                 }
             }
-            return rootCheck.finish().combine(check.finish());
+            check.reportListing(pageState, onFile);
+            return check.finish();
         }
     }
 
-    private void checkLevel(Level level) throws IOException {
+    private HealthState measureLevel(Level level) throws IOException {
+        HealthState state = HealthState.INTACT;
         for (PageReference reference : level.references()) {
-            checkPage(reference.getAddress());
-            if (level.hasIndex()) {
-                for (PageReference leaf :
-                        level.listLeaves(collection.getReader().source(), reference.getRange(), Integer.MAX_VALUE)) {
-                    checkPage(leaf.getAddress());
+            state = state.combine(measurePage(reference.getAddress()));
+            try {
+                for (PageReference leaf : level.hasIndex()
+                        ? level.listLeaves(collection.getReader().source(), reference.getRange(), Integer.MAX_VALUE)
+                        : List.<PageReference>of()) {
+                    state = state.combine(measurePage(leaf.getAddress()));
                 }
+            } catch (TransferException e) {
+                state = state.combine(HealthState.ofFailure(e));
             }
         }
+        return state;
     }
 
-    private void checkPage(PageAddress page) throws IOException {
-        FileEntry range = new FileEntry("", page.getOffset(), ChunkCipher.BLOCK_BYTES);
-        getCheck(page.pack(), range).checkRange(range);
+    /** A reader fetches a page by its chunk key, so the page outlives the manifest of its pack. */
+    private HealthState measurePage(PageAddress page) throws IOException {
+        HealthState state = measureRange(new FileEntry("", page.getOffset(), ChunkCipher.BLOCK_BYTES, page.pack()))
+                .state();
+        return !state.isReadable() && collection.fetchChunk(page.chunkKey()).isPresent()
+                ? HealthState.RECOVERABLE
+                : state;
     }
 
-    private HealthSummary finish() throws IOException {
-        while (!openChecks.isEmpty()) {
-            finishCheck(openChecks.pollFirstEntry().getValue());
+    private FileHealth measureRange(FileEntry range) throws IOException {
+        FileLink link = range.source();
+        if (link == null || !link.equals(failedLink)) {
+            try {
+                SharedContent content = link == null ? root : collection.getSource(link, range.getEndOffset());
+                return check.measureRange(content.getTree(), range, content.getSizeBytes());
+            } catch (TransferException e) {
+                failedLink = link;
+                failureState = HealthState.ofFailure(e);
+            }
         }
-        return summary;
-    }
-
-    @Override
-    public void close() {
-        openChecks.values().forEach(source -> source.check().close());
-    }
-
-    private HealthCheck getCheck(FileLink link, FileEntry range) throws IOException {
-        SharedContent content = collection.getSource(link, range.getEndOffset());
-        SourceCheck previous = openChecks.remove(link);
-        if (previous != null && range.offset() < previous.nextOffset()) {
-            finishCheck(previous);
-            previous = null;
-        }
-        HealthCheck check =
-                previous == null ? new HealthCheck(content.getTree(), content.getSizeBytes()) : previous.check();
-        long lastBlockOffset = (range.getEndOffset() - 1) / ChunkCipher.BLOCK_BYTES * ChunkCipher.BLOCK_BYTES;
-        openChecks.putLast(link, new SourceCheck(check, lastBlockOffset));
-        if (openChecks.size() > MAX_OPEN_CHECK_COUNT) {
-            finishCheck(openChecks.pollFirstEntry().getValue());
-        }
-        return check;
-    }
-
-    private void finishCheck(SourceCheck source) throws IOException {
-        try (HealthCheck check = source.check()) {
-            summary = summary.combine(check.finish());
-        }
+        return HealthSampler.createSample(
+                range, failureState == HealthState.LOST ? 0 : ReplicaCensus.UNKNOWN_COUNT, failureState);
     }
 }

@@ -81,14 +81,14 @@ final class HealthSampler {
         }
     }
 
-    /** Counts the rest of the stripe only if the chunk has no replica. */
+    /** Counts the rest of the stripe only if the chunk has no confirmed replica. */
     private static FileHealth checkBlock(FileEntry file, ChunkTree tree, long blockIndex) throws IOException {
         FileLayout layout = tree.getManifest().getLayout();
         Stripe stripe = layout.isInline() ? null : layout.getStripe(0, blockIndex);
         List<ChunkKey> keys = stripe == null ? tree.getDecoder().listRootKeys() : tree.readStripeKeys(0, stripe);
         int index = stripe == null ? 0 : (int) (blockIndex - stripe.firstBlockIndex());
         ReplicaCensus chunkCensus = new ReplicaCensus(tree.getSession(), List.of(keys.get(index)), 1);
-        if (chunkCensus.awaitCounts()[0] != 0) {
+        if (chunkCensus.awaitCounts()[0] > 0) {
             return createSample(file, chunkCensus.awaitCounts()[0], chunkCensus.getChunkState(0));
         }
         ReplicaCensus stripeCensus =
@@ -96,7 +96,7 @@ final class HealthSampler {
         return createSample(file, stripeCensus.awaitCounts()[index], stripeCensus.getChunkState(index));
     }
 
-    private static FileHealth createSample(FileEntry file, int replicaCount, HealthState state) {
+    static FileHealth createSample(FileEntry file, int replicaCount, HealthState state) {
         return new FileHealth(
                 file.path(),
                 file.sizeBytes(),

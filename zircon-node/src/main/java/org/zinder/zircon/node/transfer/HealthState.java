@@ -4,14 +4,23 @@ package org.zinder.zircon.node.transfer;
 public enum HealthState {
     /** Every chunk has a copy. */
     INTACT,
-    /** Some chunks have no copy, and parity replaces them. */
+    /** Everything can be read, although some chunks have no confirmed copy. */
     RECOVERABLE,
-    /** Some counts timed out, so the state is not known. */
+    /** So many counts timed out that the state is not known. */
     UNKNOWN,
     /** More chunks of a stripe have no copy than its parity replaces. */
     LOST;
 
     HealthState combine(HealthState other) {
         return compareTo(other) >= 0 ? this : other;
+    }
+
+    /** The state of content whose read has failed with {@code failure}. */
+    static HealthState ofFailure(TransferException failure) {
+        return failure.getReason() == TransferException.Reason.NOT_FOUND ? LOST : UNKNOWN;
+    }
+
+    boolean isReadable() {
+        return this == INTACT || this == RECOVERABLE;
     }
 }

@@ -9,16 +9,27 @@ import org.zinder.zircon.core.file.LinkTarget;
 
 /** Finds the entry of a publication that a {@link PastedPath} stands for, with lookups and without a listing. */
 public final class PathResolver {
-    private final Publication publication;
+    public interface PathLookup {
+        /** Whether {@code path}, which has no trailing slash, is a file or a directory. */
+        boolean containsPath(String path) throws IOException;
+    }
+
+    private final PathLookup lookup;
     private final Map<String, Boolean> existenceByPath = new HashMap<>();
 
-    private PathResolver(Publication publication) {
-        this.publication = publication;
+    private PathResolver(PathLookup lookup) {
+        this.lookup = lookup;
+    }
+
+    /** {@code path} if {@code lookup} has it, and otherwise a spelling that differs only in Unicode normalization. */
+    public static Optional<String> findNormalForm(PathLookup lookup, String path) throws IOException {
+        return new PathResolver(lookup).findInAnyNormalForm(path);
     }
 
     /** Returns the target with its published path, or {@code pasted} itself if nothing matches it. */
     public static LinkTarget resolvePath(Publication publication, LinkTarget pasted) throws IOException {
-        PathResolver resolver = new PathResolver(publication);
+        PathResolver resolver =
+                new PathResolver(path -> publication.findFile(path).isPresent() || publication.containsDirectory(path));
         for (String spelling : PastedPath.listSpellings(pasted.path())) {
             Optional<String> path = resolver.findInAnyNormalForm(spelling);
             if (path.isPresent()) {
@@ -57,8 +68,7 @@ public final class PathResolver {
     private boolean containsPath(String path) throws IOException {
         Boolean exists = existenceByPath.get(path);
         if (exists == null) {
-            exists = !path.endsWith("/")
-                    && (publication.findFile(path).isPresent() || publication.containsDirectory(path));
+            exists = !path.endsWith("/") && lookup.containsPath(path);
             existenceByPath.put(path, exists);
         }
         return exists;

@@ -163,14 +163,16 @@ public final class Publication implements AutoCloseable {
         if (collection.isPresent()) {
             return CollectionCheck.checkEdition(collection.get(), content, files, path.isEmpty(), onFile);
         }
-        try (HealthCheck check =
-                new HealthCheck(content.getTree(), file.orElse(getContent()).getEndOffset())) {
+        try (HealthCheck check = new HealthCheck()) {
+            long endOffset = file.orElse(getContent()).getEndOffset();
             if (file.isEmpty() && content.getDirectory() instanceof PackedDirectory directory) {
-                check.checkRange(new FileEntry("", 0, directory.index().getDataOffset()));
+                // Reading the entries shows whether the part of the listing that path needs is lost.
+                var _ = check.measureRange(
+                        content.getTree(),
+                        new FileEntry("", 0, directory.index().getDataOffset()),
+                        endOffset);
             }
-            for (FileEntry entry; (entry = files.readNext()) != null; ) {
-                onFile.accept(check.checkFile(entry));
-            }
+            check.checkFiles(files, entry -> check.measureRange(content.getTree(), entry, endOffset), onFile);
             return check.finish();
         }
     }

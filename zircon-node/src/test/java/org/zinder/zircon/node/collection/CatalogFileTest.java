@@ -28,6 +28,8 @@ class CatalogFileTest {
                 "year\tpath\ttitle\n1901\ta.pdf\tŁódź, 1; 2\n",
                 "path\tauthor\ttitle\tyear\na.pdf\t\tŁódź, 1; 2\t1901\n",
                 "\"Shelf; row\", path , title, year,\n7, a.pdf, \"Łódź,\n1;\u00a02 \", 1901,\n",
+                "sep=;\r\npath;title;year\r\na.pdf;\"Łódź, 1; 2\";1901",
+                "Shelf, row;path;title;year\n7;a.pdf;\"Łódź, 1; 2\";1901",
                 "path,title,year,author,link\na.pdf,\"Łódź, 1; 2\",1901"
             })
     void spellingsOfOneCatalogGiveTheSameDescription(String text) throws IOException {
@@ -43,6 +45,7 @@ class CatalogFileTest {
                 "My books~path,title|row 1: the first row must name",
                 "path,title,title|row 1: the first row must name",
                 "path,title~a,b~a,c|row 3: an earlier row",
+                "path\ttitle~a\t\"b~c\t12\"|row 2: a double quote makes one field",
                 "path,title~a,b,c|row 2: expected 2 fields, got 3",
                 "path,title~../a,b|row 2: '../a': a path must be relative",
                 "path,link~a,zircon://abc|row 2: the link is damaged",

@@ -6,15 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.collection.ChangeSet;
 import org.zinder.zircon.core.collection.CollectionEntry;
+import org.zinder.zircon.core.collection.CollectionReader;
 import org.zinder.zircon.core.collection.CollectionRoot;
 import org.zinder.zircon.core.collection.Description;
+import org.zinder.zircon.core.collection.EditionWriter;
+import org.zinder.zircon.core.collection.ListingItem;
 import org.zinder.zircon.core.collection.SearchQuery;
+import org.zinder.zircon.core.collection.TermAnalyzer;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.node.collection.MemoryPages;
 
@@ -48,15 +57,101 @@ class FoldingAnalyzerTest {
             report 2020 pdf | annual_report-2020.v2.pdf
             hist*           | Historia.pdf
             ŁÓ*             | lodz.pdf
+            وثائق           | الوثائق.pdf
+            الوزارة         | وزارة.pdf
+            مكتبا*          | مكتبات.pdf
+            1974г           | scans/1974г.pdf
+            quran           | The Qur’an’s history.pdf
+            quran           | Qur´an.pdf
+            aujourd'hui     | L'Afrique d'aujourd'hui.pdf
+            ประวั*           | ประวัติศาสตร์.pdf
             """)
     void queryFindsTheNameThroughTheIndex(String words, String name) throws IOException {
         assertThat(searchNames(words, name, "other.txt")).containsExactly(name);
     }
 
     @ParameterizedTest
-    @CsvSource({"hist, Historia.pdf", "lodz warszawa, Łódź.pdf", "楼红, 红楼梦.pdf", "toria*, Historia.pdf"})
+    @CsvSource({
+        "hist, Historia.pdf",
+        "lodz warszawa, Łódź.pdf",
+        "楼红, 红楼梦.pdf",
+        "toria*, Historia.pdf",
+        "ประวั*, ประเทศ.pdf"
+    })
     void queryMissesANameWithoutAllItsWords(String words, String name) throws IOException {
         assertThat(searchNames(words, name)).isEmpty();
+    }
+
+    @Test
+    void fileIsFoundByEachFormOfEachOfItsWords() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> alphabets =
+                List.of("abcéłßZ", "абвгёЙ", "αβσςΟ", "والبكفتنهيةأی", "אבגשם", "कखगमर", "红楼梦のノル", "한국의", "ประวตศไทย");
+        for (int round = 0; round < 2000; round++) {
+            StringBuilder text = new StringBuilder();
+            List<String> queries = new ArrayList<>();
+            for (int index = 0; index < 4; index++) {
+                int alphabetIndex = random.nextInt(alphabets.size());
+                String alphabet = alphabets.get(alphabetIndex);
+                String word = random.ints(random.nextInt(2, 8), 0, alphabet.length())
+                        .mapToObj(offset -> alphabet.substring(offset, offset + 1))
+                        .collect(Collectors.joining());
+                String written = switch (random.nextInt(4)) {
+                    case 0 -> random.nextInt(2000) + word;
+                    case 1 ->
+                        alphabetIndex < 2
+                                ? "d'" + word.charAt(0) + "’" + word.substring(1) + "'s"
+                                : alphabetIndex == 3 ? "ال" + word : word;
+                    default -> word;
+                };
+                queries.addAll(List.of(written, written.toUpperCase(Locale.ROOT), written + "*"));
+                if (!Character.isDigit(written.charAt(0)) && alphabetIndex < 8) {
+                    queries.addAll(List.of(word, word.substring(0, random.nextInt(1, word.length())) + "*"));
+                }
+                if (written.equals(word) && alphabetIndex == 3) {
+                    queries.add("ال" + word);
+                }
+                text.append(written).append(" /_-.".charAt(random.nextInt(5)));
+            }
+            ListingItem item = new ListingItem(text + "pdf", 0, 1, Description.NONE);
+            for (String query : queries) {
+                assertThat(new SearchQuery(query, "", FoldingAnalyzer.INSTANCE).matchesItem(item))
+                        .as("%s finds %s", query, item.path())
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void indexWithOnlyStemsFindsAWordWithAndWithoutTheArticle() throws IOException {
+        TermAnalyzer earlierAnalyzer = new TermAnalyzer() {
+            @Override
+            public Set<String> extractIndexTerms(String text) {
+                return Set.copyOf(extractQueryTerms(text));
+            }
+
+            @Override
+            public List<String> extractQueryTerms(String text) {
+                return FoldingAnalyzer.INSTANCE.extractQueryTerms(text);
+            }
+        };
+        List<String> names = List.of("a الوثائق", "b وثائق", "c الوثائق وثائق", "d كتاب");
+        MemoryPages pages = new MemoryPages();
+        List<CollectionEntry> entries = names.stream()
+                .map(name -> new CollectionEntry(new FileEntry(name, 0, 0), null, Description.NONE))
+                .toList();
+        CollectionRoot root = EditionWriter.writeEdition(
+                new ChangeSet(new CollectionReader(CollectionRoot.EMPTY, pages), entries, List.of()),
+                earlierAnalyzer,
+                pages);
+
+        for (String word : List.of("وثائق", "الوثائق")) {
+            List<String> matches = new ArrayList<>();
+            new CollectionReader(root, pages)
+                    .searchFiles(
+                            new SearchQuery(word, "", FoldingAnalyzer.INSTANCE), 10, item -> matches.add(item.path()));
+            assertThat(matches).isEqualTo(names.subList(0, 3));
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,6 +30,7 @@ public final class MemoryChunkNetwork extends StandaloneChunkNetwork {
     private volatile Function<ChunkKey, CompletableFuture<FetchResult>> fetchHandler = this::answerFetch;
     private volatile CompletableFuture<InsertResult> refusal =
             CompletableFuture.completedFuture(InsertResult.RETRY_LATER);
+    private volatile Set<ChunkKey> uncountableKeys = Set.of();
     private volatile boolean available = true;
     private volatile boolean publisher = true;
     private volatile boolean recentlyPaused;
@@ -37,6 +39,11 @@ public final class MemoryChunkNetwork extends StandaloneChunkNetwork {
     /** While false, every request is answered with retry-later. */
     public void setAvailable(boolean available) {
         this.available = available;
+    }
+
+    /** The counts of {@code keys} time out. */
+    public void setUncountableKeys(List<ChunkKey> keys) {
+        uncountableKeys = Set.copyOf(keys);
     }
 
     public void setPublisher(boolean publisher) {
@@ -138,6 +145,8 @@ public final class MemoryChunkNetwork extends StandaloneChunkNetwork {
 
     @Override
     protected OptionalInt countReplicas(ChunkKey key) {
-        return available ? OptionalInt.of(chunks.containsKey(key) ? REPLICA_COUNT : 0) : OptionalInt.empty();
+        return available && !uncountableKeys.contains(key)
+                ? OptionalInt.of(chunks.containsKey(key) ? REPLICA_COUNT : 0)
+                : OptionalInt.empty();
     }
 }

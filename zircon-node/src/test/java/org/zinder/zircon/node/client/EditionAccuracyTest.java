@@ -1,0 +1,219 @@
+package org.zinder.zircon.node.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.node.transfer.Transfers.createContent;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.collection.CollectionEntry;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.node.collection.CatalogFile;
+import org.zinder.zircon.node.collection.CollectionPublisher;
+import org.zinder.zircon.node.collection.CollectionUpdate;
+
+/** An edition has exactly what its update names, and its report says so. */
+@Timeout(120)
+class EditionAccuracyTest extends ClientFixture {
+    private static final String DECOMPOSED_NAME = "Socie\u0301te\u0301.pdf";
+    private static final String COMPOSED_NAME = "Soci\u00e9t\u00e9.pdf";
+
+    @Test
+    void nameThatAdvancesDuringTheCommandStandsForOneEdition() throws IOException {
+        NameKey key = NameKey.generate(new SplittableRandom(1));
+        createFiles("draft.txt", "final.txt");
+        FileLink draft = uploadPath(input.resolve("draft.txt")).link();
+        FileLink next = uploadPath(input.resolve("final.txt")).link();
+        client.publishEdition(key, draft);
+        CompletableFuture<Void> advance = new CompletableFuture<>();
+        CompletableFuture<Void> advanced = advance.thenRunAsync(
+                () -> assertThatCode(() -> client.publishEdition(key, next)).doesNotThrowAnyException());
+        network.setFetchHandler(chunkKey -> {
+            if (!draft.listRootKeys().contains(chunkKey)) {
+                return network.answerFetch(chunkKey);
+            }
+            advance.complete(null);
+            return advanced.thenCompose(_ -> network.answerFetch(chunkKey));
+        });
+
+        FileLink link = publishEdition(null, new CollectionUpdate().addLink("", new LinkTarget(key.getLink(), "")))
+                .link();
+
+        assertThat(listEntries(link)).extracting(CollectionEntry::getPath).containsExactly("draft.txt");
+        assertThat(readFile(link, "draft.txt")).isEqualTo("draft.txt");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a.txt"})
+    void changeOfAFileThatIsNotSentGivesNoLink(String initialText) throws IOException {
+        createFiles("a.txt");
+        Path file = Files.writeString(input.resolve("b.txt"), initialText);
+        CollectionPublisher publisher = new CollectionPublisher(
+                client,
+                state,
+                (_, _) -> assertThatCode(() -> Files.setLastModifiedTime(
+                                Files.writeString(file, "finished"), FileTime.fromMillis(1000)))
+                        .doesNotThrowAnyException());
+
+        assertThatThrownBy(() -> publisher.publishEdition(null, replaceWithInput()))
+                .hasMessageContaining("b.txt: changed during the upload");
+    }
+
+    @Test
+    void emptyDirectoryIsAdded() throws IOException {
+        Path directory = Files.createDirectory(input.resolve("2028"));
+        CollectionUpdate update = new CollectionUpdate()
+                .addSource("", new LocalSource(directory, null))
+                .addLink("linked/", uploadPath(directory));
+
+        assertThat(listEntries(publishEdition(null, update).link()))
+                .extracting(CollectionEntry::getPath)
+                .containsExactly("2028/", "linked/2028/");
+    }
+
+    @Test
+    void changesOfABaseThatIsNoCollectionAreReported() throws IOException {
+        createFiles("deleted.txt", "edited.txt");
+        Files.createFile(input.resolve("empty"));
+        FileLink packed = uploadPath(input).link();
+        FileLink single = uploadPath(input.resolve("deleted.txt")).link();
+        Files.move(input.resolve("deleted.txt"), input.resolve("new.txt"));
+        Files.writeString(input.resolve("edited.txt"), "other");
+
+        assertThat(listChanges(packed, new CollectionUpdate().removePath("deleted.txt")))
+                .containsExactly("REMOVED deleted.txt");
+        assertThat(listChanges(packed, replaceWithInput()))
+                .containsExactly("REMOVED deleted.txt", "CHANGED edited.txt", "ADDED new.txt");
+        assertThat(listChanges(single, replaceWithInput()))
+                .containsExactly("REMOVED deleted.txt", "ADDED edited.txt", "ADDED empty", "ADDED new.txt");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partOfALinkIsAddedWithoutTheKeyToTheRest(boolean isPacked) throws IOException {
+        createFiles("a.txt", "public/b.txt", "public/c.txt", "secret.txt");
+        FileLink source = isPacked
+                ? uploadPath(input).link()
+                : publishEdition(null, replaceWithInput()).link();
+        FileLink secretSource = listEntries(source).getLast().file().source();
+        CollectionUpdate update = new CollectionUpdate()
+                .addLink("", new LinkTarget(source, "a.txt"))
+                .addLink("", new LinkTarget(source, "public"));
+
+        FileLink link = publishEdition(null, update).link();
+
+        assertThat(listEntries(link)).hasSize(3).allSatisfy(entry -> {
+            assertThat(entry.file().source().fileKey()).isNotEqualTo(secretSource.fileKey());
+            assertThat(readFile(link, entry.getPath())).isEqualTo(entry.getPath());
+        });
+        assertThat(publishEdition(link, update).link()).isEqualTo(link);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catalogRowDescribesTheFileThatItNames(boolean isPacked) throws IOException {
+        createFiles(" index.pdf", "index.pdf", "padded.pdf", DECOMPOSED_NAME);
+        FileLink base = isPacked
+                ? uploadPath(input).link()
+                : publishEdition(null, replaceWithInput()).link();
+        FileLink film = uploadPath(Files.writeString(output.resolve("kano.mp4"), "film"))
+                .link();
+        CollectionUpdate update = new CollectionUpdate();
+        CatalogFile.readInto(
+                update,
+                Files.writeString(
+                        output.resolve("catalog.csv"),
+                        "path,title,link\n index.pdf,A,\n padded.pdf , \"B, b\",\n" + COMPOSED_NAME + ",C,\nfilms/,D,"
+                                + film.toUri()));
+
+        assertThat(listEntries(publishEdition(base, update).link()))
+                .map(entry -> entry.getPath() + "=" + entry.description().title())
+                .containsExactly(
+                        " index.pdf=A", DECOMPOSED_NAME + "=C", "films/kano.mp4=D", "index.pdf=", "padded.pdf=B, b");
+        assertThat(listChanges(
+                        base,
+                        new CollectionUpdate()
+                                .removePath(COMPOSED_NAME)
+                                .addLink("x/", new LinkTarget(base, COMPOSED_NAME))))
+                .containsExactly("REMOVED " + DECOMPOSED_NAME, "ADDED x/" + DECOMPOSED_NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void savedPackOutlastsAnotherCommand(boolean hasFurtherSource) throws IOException {
+        createFiles("note.txt", "later.txt");
+        CollectionUpdate large = new CollectionUpdate()
+                .addSource("", new LocalSource(Files.write(input.resolve("a.bin"), createContent(3_000_000)), null));
+        CollectionPublisher interrupted = new CollectionPublisher(client, state, (completedBytes, totalBytes) -> {
+            if (completedBytes == totalBytes && Thread.currentThread().isVirtual()) {
+                throw new IllegalStateException("interrupted");
+            }
+        });
+        assertThatThrownBy(() -> interrupted.publishEdition(null, large)).hasMessage("interrupted");
+        publishEdition(null, new CollectionUpdate().addSource("", new LocalSource(input.resolve("note.txt"), null)));
+        int insertCount = network.getInsertedKeys().size();
+
+        publishEdition(
+                null,
+                hasFurtherSource ? large.addSource("", new LocalSource(input.resolve("later.txt"), null)) : large);
+
+        assertThat(network.getInsertedKeys()).hasSizeLessThan(insertCount + 25);
+        assertThat(state).isEmptyDirectory();
+    }
+
+    @Test
+    void unchangedFileKeepsItsEntityTag() throws IOException {
+        createFiles("a.txt", "b.txt");
+        Files.createFile(input.resolve("empty"));
+        FileLink base = uploadPath(input).link();
+        FileLink next =
+                publishEdition(base, new CollectionUpdate().removePath("b.txt")).link();
+
+        for (String path : List.of("a.txt", "empty")) {
+            assertThat(client.getEntityTag(new LinkTarget(next, path)))
+                    .isEqualTo(client.getEntityTag(new LinkTarget(base, path)))
+                    .isNotEqualTo(client.getEntityTag(new LinkTarget(base, "b.txt")));
+        }
+    }
+
+    private CollectionUpdate replaceWithInput() throws IOException {
+        return CollectionUpdate.replaceWith(new LocalSource(input, null));
+    }
+
+    private CollectionPublisher.Result publishEdition(FileLink base, CollectionUpdate update) throws IOException {
+        return new CollectionPublisher(client, state, ProgressListener.NONE).publishEdition(base, update);
+    }
+
+    private List<String> listChanges(FileLink base, CollectionUpdate update) throws IOException {
+        return publishEdition(base, update).changes().files().stream()
+                .map(change -> change.kind() + " " + change.path())
+                .toList();
+    }
+
+    private List<CollectionEntry> listEntries(FileLink link) throws IOException {
+        List<CollectionEntry> entries = new ArrayList<>();
+        new DirectoryClient(client).listEntries(new LinkTarget(link, ""), entries::add);
+        return entries;
+    }
+
+    private String readFile(FileLink link, String path) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        downloader.download(new LinkTarget(link, path), bytes);
+        return bytes.toString(UTF_8);
+    }
+}
