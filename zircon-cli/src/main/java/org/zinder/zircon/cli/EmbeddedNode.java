@@ -24,15 +24,15 @@ final class EmbeddedNode {
     /** Starts a node and waits until it can fetch. Without {@code dataDirectory} it keeps only its color and guards. */
     static ApiEndpoint start(Path inviteFile, @Nullable Path dataDirectory, List<InetSocketAddress> addedSeeds)
             throws IOException, InterruptedException {
-        Path statePath = dataDirectory == null
-                ? SystemPaths.getStateHome().resolve("zircon-reader")
-                : new DataDirectory(dataDirectory).getStateFile();
+        Path stateDirectory = SystemPaths.getReaderStateDirectory();
+        String statePaths = stateDirectory
+                + (dataDirectory == null ? "" : " and " + new DataDirectory(dataDirectory).getStateFile());
         ZirconNode node = dataDirectory == null
-                ? startReader(inviteFile, statePath, addedSeeds)
+                ? startReader(inviteFile, stateDirectory, addedSeeds)
                 : ZirconNode.start(
                         NodeConfig.createEphemeral(dataDirectory, inviteFile).withAddedSeeds(addedSeeds));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
-        waitForFirstTunnel(node, statePath);
+        waitForFirstTunnel(node, statePaths);
 
         return node.getApiEndpoint();
     }
@@ -50,7 +50,7 @@ final class EmbeddedNode {
         }
     }
 
-    private static void waitForFirstTunnel(ZirconNode node, Path statePath) throws InterruptedException {
+    private static void waitForFirstTunnel(ZirconNode node, String statePaths) throws InterruptedException {
         long startNanos = System.nanoTime();
         while (node.getTunnelCount() == 0) {
             for (StatusReport.Problem problem : node.getStatus().problems()) {
@@ -59,7 +59,7 @@ final class EmbeddedNode {
                             ExitCode.FAILURE, "the network's authority has revoked this invite; ask for a new one");
                 }
                 if (problem.code().equals("color_conflict")) {
-                    throw new CommandException(ExitCode.FAILURE, statePath + ": " + problem.message());
+                    throw new CommandException(ExitCode.FAILURE, statePaths + ": " + problem.message());
                 }
             }
             if (System.nanoTime() - startNanos > JOIN_TIMEOUT.toNanos()) {
@@ -68,7 +68,7 @@ final class EmbeddedNode {
                         "retry later: could not join the invite's network within " + JOIN_TIMEOUT.toSeconds()
                                 + " s. If the seeds have moved, get a new invite or add --seed HOST:PORT."
                                 + " To try the seeds of another color, change to another internet address and delete "
-                                + statePath + "; at this address, the former seeds could see what you read");
+                                + statePaths + "; at this address, the former seeds could see what you read");
             }
             Thread.sleep(POLL_INTERVAL);
         }

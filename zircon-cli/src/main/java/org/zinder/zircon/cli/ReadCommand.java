@@ -33,7 +33,8 @@ abstract class ReadCommand extends TransferCommand {
             names = "--invite",
             paramLabel = "FILE",
             description = "Join with this reader invite for this command only, instead of using a running node. Your"
-                    + " guards are kept for the next command: in --data-dir, else in $XDG_STATE_HOME/zircon-reader.")
+                    + " guards are kept for the next command: in --data-dir or $ZIRCON_DATA_DIR, else in"
+                    + " $XDG_STATE_HOME/zircon-reader.")
     @Nullable
     Path inviteFile;
 
@@ -53,9 +54,12 @@ abstract class ReadCommand extends TransferCommand {
         }
         Invite invite = Invite.read(inviteFile);
         LibraryPreloader.waitUntilLoaded();
-        if (dataDirectory.path != null && dataDirectory.findEndpoint().isPresent()) {
+        Path selectedPath = dataDirectory.path != null
+                ? dataDirectory.path
+                : DataDirectory.findConfiguredPath().orElse(null);
+        if (selectedPath != null && dataDirectory.findEndpoint().isPresent()) {
             // A node of another network would answer not-found.
-            new DataDirectory(dataDirectory.path).checkInvite(invite);
+            new DataDirectory(selectedPath).checkInvite(invite);
             return dataDirectory.connectToUsableNode();
         }
         // Any other role would take the invite's ring position, without the limits of its config.toml.
@@ -64,7 +68,7 @@ abstract class ReadCommand extends TransferCommand {
                     + " is for a ring node; run 'zircon node' with it, then omit --invite here");
         }
 
-        return new ZirconClient(EmbeddedNode.start(inviteFile, dataDirectory.path, addedSeeds));
+        return new ZirconClient(EmbeddedNode.start(inviteFile, selectedPath, addedSeeds));
     }
 
     /** Also true for a damaged link, so that it gets the error of one and is not taken for a word or a path. */

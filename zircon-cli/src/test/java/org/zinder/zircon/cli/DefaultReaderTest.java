@@ -13,11 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.identity.Invite;
@@ -35,7 +38,7 @@ import org.zinder.zircon.node.runtime.NodeJvm;
 import org.zinder.zircon.node.runtime.NodeThreads;
 import org.zinder.zircon.node.runtime.ZirconNode;
 
-/** {@code get --invite} without a data directory, as processes, against nodes that record every datagram. */
+/** The readers of one user, as processes, against nodes that record every datagram. */
 @Timeout(600)
 class DefaultReaderTest {
     /** Each color has more nodes than a reader may contact. */
@@ -50,6 +53,7 @@ class DefaultReaderTest {
     private final List<ZirconNode> nodes = new ArrayList<>();
     private final List<Process> processes = new ArrayList<>();
     private final Map<Integer, Set<Member>> receiversBySenderPort = new ConcurrentHashMap<>();
+    private final Map<String, String> environment = new HashMap<>();
 
     @AfterEach
     void stopNodes() {
@@ -74,14 +78,92 @@ class DefaultReaderTest {
         assertThat(killed.inputReader().readLine()).startsWith("http://");
         killed.destroyForcibly().waitFor();
 
+        Set<Member> contacted = listContactedMembers();
+        assertThat(contacted).hasSizeBetween(3, MAX_CONTACTED_COUNT);
+        assertThat(contacted.stream().map(Member::color).distinct()).hasSize(1);
+        assertOnlyStateRemains(link);
+    }
+
+    /** Six independent draws of a seed would agree once in 1,024 runs. */
+    @Test
+    void dataDirectoriesAndNewInvitesKeepTheColor() throws Exception {
+        Authority authority = startNetwork();
+        String link = publishText();
+
+        for (int index = 0; index < 4; index++) {
+            assertOutput(startReader("get", link, "-o", "-", "--data-dir=reader-" + index));
+        }
+        assertOutput(startReader("get", link, "-o", "-"));
+        environment.put("ZIRCON_DATA_DIR", directory.resolve("reader-4").toString());
+        assertOutput(startReader("get", link, "-o", "-"));
+        assertThat(listContactedMembers().stream().map(Member::color).distinct())
+                .hasSize(1);
+        assertThat(directory.resolve("reader-4/state.json")).exists();
+
+        authority.mintInvite(Role.READER).write(directory.resolve("invite"));
+        assertOutput(startReader("get", link, "-o", "-"));
+        assertThat(listContactedMembers().stream().map(Member::color).distinct())
+                .hasSize(1);
+    }
+
+    /** The listed seed is silent, and the second command adds one of another color. */
+    @Test
+    void runningReaderStopsAtTheColorConflictOfAnotherCommand() throws Exception {
+        try (DatagramSocket silentSeed = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            assertThat(startCommand(List.of(
+                                    "network", "init", "authority", "--seed=127.0.0.1:" + silentSeed.getLocalPort()))
+                            .waitFor())
+                    .isZero();
+            Files.copy(mintInvites("reader").getFirst(), directory.resolve("invite"));
+            Seed listedSeed = Invite.read(directory.resolve("invite"))
+                    .getSeedsWithIdentities()
+                    .getFirst();
+            for (Path inviteFile : mintInvites("volunteer")) {
+                if (!listedSeed.hasColor(Invite.read(inviteFile).getMember().color())) {
+                    nodes.add(ZirconNode.start(
+                            NodeConfig.createEphemeral(directory.resolve("node-" + nodes.size()), inviteFile),
+                            threads,
+                            NodeHooks.NONE));
+                }
+            }
+            startReader("node", "--data-dir=reader", "--listen=127.0.0.1:0", "--api=127.0.0.1:0");
+            waitForStatus("\"reader\"");
+
+            String seedOption =
+                    "--seed=127.0.0.1:" + nodes.getFirst().getListenAddress().getPort();
+            assertThat(startReader("open", "--no-browser", seedOption).waitFor())
+                    .isEqualTo(1);
+
+            waitForStatus("color_conflict");
+        }
+    }
+
+    private List<Path> mintInvites(String role) throws IOException {
+        return startCommand(List.of("network", "invite", "authority", "--count=2", "--role=" + role))
+                .inputReader()
+                .lines()
+                .map(directory::resolve)
+                .toList();
+    }
+
+    private void waitForStatus(String expectedText) throws IOException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        String status;
+        do {
+            status = startCommand(List.of("status", "--json", "--data-dir=reader"))
+                    .inputReader()
+                    .readAllAsString();
+        } while (!status.contains(expectedText) && System.nanoTime() - deadlineNanos < 0);
+        assertThat(status).contains(expectedText);
+    }
+
+    private Set<Member> listContactedMembers() {
         Set<Integer> nodePorts =
                 nodes.stream().map(node -> node.getListenAddress().getPort()).collect(Collectors.toSet());
         Set<Member> contacted = new HashSet<>();
         receiversBySenderPort.forEach(
                 (port, receivers) -> contacted.addAll(nodePorts.contains(port) ? Set.of() : receivers));
-        assertThat(contacted).hasSizeBetween(3, MAX_CONTACTED_COUNT);
-        assertThat(contacted.stream().map(Member::color).distinct()).hasSize(1);
-        assertOnlyStateRemains(link);
+        return contacted;
     }
 
     private void assertOnlyStateRemains(String link) throws IOException {
@@ -96,7 +178,7 @@ class DefaultReaderTest {
     }
 
     /** The first four nodes have the four colors, and are the reader's seeds. */
-    private void startNetwork() throws IOException, InterruptedException {
+    private Authority startNetwork() throws IOException, InterruptedException {
         InetSocketAddress firstAddress;
         try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
             firstAddress = (InetSocketAddress) socket.getLocalSocketAddress();
@@ -127,6 +209,7 @@ class DefaultReaderTest {
         while (!nodes.stream().allMatch(node -> node.getStatus().ready())) {
             Thread.sleep(100);
         }
+        return authority;
     }
 
     private String publishText() throws IOException {
@@ -154,6 +237,7 @@ class DefaultReaderTest {
                 .directory(directory.toFile())
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
+        builder.environment().putAll(environment);
         processes.add(builder.start());
         return processes.getLast();
     }

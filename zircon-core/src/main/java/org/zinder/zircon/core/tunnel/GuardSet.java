@@ -105,9 +105,8 @@ final class GuardSet {
 
     /** A reader's command may end before a dial counts as failed, and her next one must not repeat it unchecked. */
     private int getSavedFailureCount(SampledGuard guard) {
-        boolean late =
-                peers.getSelf().role() == Role.READER && online && guard.isDialing() && getNanosUntilLate(guard) <= 0;
-        return Math.max(guard.getFailureCount(), late ? 1 : 0);
+        boolean unanswered = peers.getSelf().role() == Role.READER && !linked.isEmpty() && guard.isDialing();
+        return Math.max(guard.getFailureCount(), unanswered ? 1 : 0);
     }
 
     /** At most {@link #TARGET_COUNT} peers. */

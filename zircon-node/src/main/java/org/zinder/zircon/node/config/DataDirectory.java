@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.Invite;
 
@@ -16,8 +18,11 @@ public record DataDirectory(Path path) {
 
     /** {@code $ZIRCON_DATA_DIR}, else {@code zircon} in the platform's directory for application data. */
     public static Path getDefaultPath() {
-        return SystemPaths.findVariable("ZIRCON_DATA_DIR")
-                .orElseGet(() -> getApplicationDataPath().resolve("zircon"));
+        return findConfiguredPath().orElseGet(() -> getApplicationDataPath().resolve("zircon"));
+    }
+
+    public static Optional<Path> findConfiguredPath() {
+        return SystemPaths.findVariable("ZIRCON_DATA_DIR");
     }
 
     private static Path getApplicationDataPath() {
@@ -56,13 +61,25 @@ public record DataDirectory(Path path) {
         return SmallFiles.readIfPresent(getApiTokenFile()).map(String::strip).filter(API_TOKEN.asMatchPredicate());
     }
 
-    /** Throws if the directory holds another invite, since its chunks and guards belong to one identity. */
+    /**
+     * Throws if the directory holds another invite, since its chunks and guards belong to one identity. A reader's color
+     * and guards belong to her address, so a reader invite may replace another of the same network.
+     */
     public void checkInvite(Invite invite) throws IOException {
         Path file = getInviteFile();
-        if (Files.exists(file) && !Invite.read(file).getMember().equals(invite.getMember())) {
+        if (Files.exists(file) && !canReplaceInvite(Invite.read(file), invite)) {
             throw new ConfigException("data directory " + path + " belongs to a different invite;"
                     + " omit --invite to keep using that one, or choose another --data-dir");
         }
+    }
+
+    private static boolean canReplaceInvite(Invite stored, Invite replacement) {
+        return stored.getMember().equals(replacement.getMember())
+                || (stored.getMember().role() == Role.READER
+                        && replacement.getMember().role() == Role.READER
+                        && Arrays.equals(
+                                stored.getCredentials().getAdmissionSecret(),
+                                replacement.getCredentials().getAdmissionSecret()));
     }
 
     public Path getConfigFile() {

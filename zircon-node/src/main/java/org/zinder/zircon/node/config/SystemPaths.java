@@ -15,6 +15,11 @@ public final class SystemPaths {
         return findVariable("XDG_STATE_HOME").orElseGet(() -> getHome().resolve(".local", "state"));
     }
 
+    /** The directory in which a user's readers share their color. */
+    public static Path getReaderStateDirectory() {
+        return getStateHome().resolve("zircon-reader");
+    }
+
     /** Returns empty if the variable {@code name} is unset or empty. */
     public static Optional<Path> findVariable(String name) {
         return Optional.ofNullable(System.getenv(name))

@@ -14,7 +14,7 @@ enum Diagnosis {
     INVITE_REVOKED(
             "error",
             "The network's authority has revoked this invite, so no node accepts its links. Ask for a new invite, and"
-                    + " start with it on a new data directory."),
+                    + " start with it: a reader on the same data directory, any other node on a new one."),
     BULLETIN_CONFLICT(
             "error",
             "The network's authority has signed diverging bulletins, probably after a restore from an older backup. This node"
@@ -32,7 +32,8 @@ enum Diagnosis {
             "error",
             "Seeds of two colors have this reader's address, so one of them could see what she reads, and she has stopped."
                     + " Either --seed named a node of another color, or a seed does not run with its own invite. Change"
-                    + " to another internet address, and then delete the saved state."),
+                    + " to another internet address, and then delete $XDG_STATE_HOME/zircon-reader and the state.json of"
+                    + " each reader's data directory."),
     NO_PEERS(
             "error",
             "No seed or known peer answers. Either this machine is offline, a firewall blocks outgoing UDP, the seeds"

@@ -63,10 +63,18 @@ final class FileStateStore implements StateStore, AutoCloseable {
     }
 
     FileStateStore(Path file, Executor diskExecutor, StateWriter writer) throws IOException {
+        this(file, diskExecutor, writer, readStateIfPresent(file));
+    }
+
+    FileStateStore(Path file, Executor diskExecutor, StateWriter writer, @Nullable SavedState initialState) {
         this.writer = writer;
         this.file = file;
         this.diskExecutor = diskExecutor;
-        this.initialState = SmallFiles.isPresent(file) ? readState(file) : null;
+        this.initialState = initialState;
+    }
+
+    static @Nullable SavedState readStateIfPresent(Path file) throws IOException {
+        return SmallFiles.isPresent(file) ? readState(file) : null;
     }
 
     /** A damaged file is not ignored: starting without it would replace the guards and disable the size test. */
@@ -113,7 +121,11 @@ final class FileStateStore implements StateStore, AutoCloseable {
     }
 
     private static ConfigException createDamageError(Path file, RuntimeException cause) {
-        return new ConfigException(file + " is damaged; delete it, and the node will rejoin through the seeds", cause);
+        return new ConfigException(
+                file + " is damaged; restore it from a backup, or delete it, and the node will rejoin through"
+                        + " the seeds. A reader may then get another color, so she should change to another internet address"
+                        + " first: at this one, her former guards could see what she reads",
+                cause);
     }
 
     @Override

@@ -6,20 +6,25 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.config.SystemPaths;
 import org.zinder.zircon.node.identity.Invite;
 
 /**
  * What a node keeps on disk, apart from chunks.
  *
+ * @param sharedColor null for a node of the testbed, each of which stands for another user
  * @param endpointPublisher makes the API at an address known to other commands, if any may use it
  */
 record NodeFiles(
         Invite invite,
         FileStateStore stateStore,
+        @Nullable SharedColor sharedColor,
         String apiToken,
         Function<InetSocketAddress, ApiEndpoint> endpointPublisher) {
     /** Opens the files that {@code config} names, and pushes whatever must be closed to {@code resources}. */
@@ -29,14 +34,38 @@ record NodeFiles(
 
     static NodeFiles openDataDirectory(NodeConfig config, Executor diskExecutor, ResourceStack resources)
             throws IOException {
+        return openDirectory(config, diskExecutor, resources, null);
+    }
+
+    /** Like {@link #openDataDirectory}, and shares the color with the user's other readers. */
+    static NodeFiles openUserDataDirectory(NodeConfig config, Executor diskExecutor, ResourceStack resources)
+            throws IOException {
+        return openDirectory(config, diskExecutor, resources, SystemPaths.getReaderStateDirectory());
+    }
+
+    private static NodeFiles openDirectory(
+            NodeConfig config, Executor diskExecutor, ResourceStack resources, @Nullable Path readerStateDirectory)
+            throws IOException {
         LockedDataDirectory directory =
                 resources.push(LockedDataDirectory.open(config.dataDirectory(), config.inviteFile()));
         Path stateFile = directory.getLayout().getStateFile();
-        FileStateStore stateStore = resources.push(new FileStateStore(stateFile, diskExecutor, state -> {
+        StateStore.SavedState initialState = FileStateStore.readStateIfPresent(stateFile);
+        SharedColor sharedColor = readerStateDirectory == null
+                ? null
+                : resources.push(new SharedColor(readerStateDirectory, directory.getInvite()));
+        if (sharedColor != null && directory.getInvite().getMember().role() == Role.READER) {
+            initialState = sharedColor.adoptColor(initialState);
+        }
+        FileStateStore.StateWriter writer = state -> {
+            if (sharedColor != null) {
+                sharedColor.recordState(state);
+            }
             directory.upgradeFormatVersion();
             FileStateStore.writeState(stateFile, state);
-        }));
-        return new NodeFiles(directory.getInvite(), stateStore, directory.getApiToken(), directory::publishEndpoint);
+        };
+        FileStateStore stateStore = resources.push(new FileStateStore(stateFile, diskExecutor, writer, initialState));
+        return new NodeFiles(
+                directory.getInvite(), stateStore, sharedColor, directory.getApiToken(), directory::publishEndpoint);
     }
 
     /** The invite and the token stay in memory, so a process that is killed leaves neither behind ({@code no-traces}). */
@@ -51,6 +80,7 @@ record NodeFiles(
         return new NodeFiles(
                 invite,
                 resources.push(stateFile.openStore(diskExecutor)),
+                new SharedColor(config.dataDirectory(), invite),
                 token,
                 address -> ApiEndpoint.create(address, token));
     }

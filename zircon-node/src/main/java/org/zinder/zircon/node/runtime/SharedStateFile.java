@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,12 +46,15 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
     private @Nullable FileLock lock;
 
     SharedStateFile(Path directory, Invite invite) throws IOException {
-        String networkId = HexFormat.of()
-                .formatHex(Sha256.computeDigest(invite.getCredentials().getAdmissionSecret()), 0, NETWORK_ID_BYTES);
         PrivateFiles.createDirectories(directory);
-        this.file = directory.resolve(networkId + ".json");
+        this.file = resolveFile(directory, invite, ".json");
         this.authorityKey = invite.getCredentials().getAuthorityKey();
-        this.lockChannel = PrivateFiles.openForWriting(directory.resolve(networkId + ".lock"));
+        this.lockChannel = PrivateFiles.openForWriting(resolveFile(directory, invite, ".lock"));
+    }
+
+    static Path resolveFile(Path directory, Invite invite, String extension) {
+        byte[] digest = Sha256.computeDigest(invite.getCredentials().getAdmissionSecret());
+        return directory.resolve(HexFormat.of().formatHex(digest, 0, NETWORK_ID_BYTES) + extension);
     }
 
     synchronized FileStateStore openStore(Executor diskExecutor) throws IOException {
@@ -108,14 +112,23 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
         state.guards().forEach(guard -> ownGuardIds.add(guard.contact().id()));
     }
 
-    private void acquireLock() throws IOException {
+    synchronized void acquireLock() throws IOException {
         long startNanos = System.nanoTime();
-        while (lock == null && (lock = lockChannel.tryLock()) == null) {
+        while (lock == null && (lock = tryLock()) == null) {
             if (System.nanoTime() - startNanos > LOCK_TIMEOUT.toNanos()) {
                 throw new IOException("another zircon command has locked " + file + " for " + LOCK_TIMEOUT.toSeconds()
                         + " s; end that command");
             }
             LockSupport.parkNanos(LOCK_POLL_INTERVAL.toNanos());
+        }
+    }
+
+    private @Nullable FileLock tryLock() throws IOException {
+        try {
+            return lockChannel.tryLock();
+        } catch (OverlappingFileLockException _) {
+            // Another node of this process holds the lock.
+            return null;
         }
     }
 

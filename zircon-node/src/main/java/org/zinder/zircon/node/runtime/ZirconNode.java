@@ -87,6 +87,9 @@ public final class ZirconNode implements AutoCloseable {
             startNanos = loop.getNanoTime();
             invite.findSignedBulletin().ifPresent(protocol::offerBulletin);
             protocol.start();
+            if (role == Role.READER && files.sharedColor() instanceof SharedColor sharedColor) {
+                sharedColor.watchForConflict(loop, threads.getDiskExecutor(), protocol::markColorConflict);
+            }
         });
         apiServer.addBulletinRoutes(
                 () -> loop.callAndWait(() -> Optional.ofNullable(protocol.findSignedBulletin())),
@@ -95,11 +98,15 @@ public final class ZirconNode implements AutoCloseable {
         apiEndpoint = files.endpointPublisher().apply(apiServer.getAddress());
     }
 
-    /** Starts a node on its own threads. */
+    /** Starts a node on its own threads. A reader takes the color of the other readers of this user and network. */
     public static ZirconNode start(NodeConfig config) throws IOException {
         ResourceStack resources = new ResourceStack();
         return start(
-                config, NodeFiles::openDataDirectory, resources.push(new NodeThreads(1)), NodeHooks.NONE, resources);
+                config,
+                NodeFiles::openUserDataDirectory,
+                resources.push(new NodeThreads(1)),
+                NodeHooks.NONE,
+                resources);
     }
 
     /** Starts a reader without a data directory. It keeps its color and guards in {@code stateDirectory}, which other processes may share. */

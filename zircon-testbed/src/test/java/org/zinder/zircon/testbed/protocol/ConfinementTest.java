@@ -307,6 +307,58 @@ class ConfinementTest {
     }
 
     @Test
+    void shortCommandKeepsTheNextOneFromDialingADepartedGuard() {
+        SimulatedNode reader = createReader();
+        InetSocketAddress departedAddress = joinAndRemoveGuard(reader);
+        reader.start();
+        for (int step = 0; step < 1000 && Networks.getStatus(reader).links().guard() == 0; step++) {
+            network.runFor(Duration.ofMillis(10));
+        }
+        reader.stop();
+
+        assertThat(listDialsOfRestart(reader)).isNotEmpty().doesNotContain(departedAddress);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a reader learns only by dialing a saved guard that another member may have its address",
+            withExceptions = AssertionError.class)
+    void departedGuardsAddressGetsNoDatagram() {
+        SimulatedNode reader = createReader();
+        InetSocketAddress departedAddress = joinAndRemoveGuard(reader);
+
+        assertThat(listDialsOfRestart(reader)).doesNotContain(departedAddress);
+    }
+
+    /** Leaves {@code reader} stopped, and returns the address of a saved guard that has crashed since. */
+    private InetSocketAddress joinAndRemoveGuard(SimulatedNode reader) {
+        reader.setIdentifiedSeeds(getNodes(0));
+        restartAndJoin(reader);
+        reader.stop();
+        SimulatedNode guard = network.getNodes().stream()
+                .skip(1)
+                .filter(node -> reader.listSavedGuards().stream()
+                        .anyMatch(saved -> saved.address().equals(node.getAddress())))
+                .findFirst()
+                .orElseThrow();
+        guard.crash();
+        network.runFor(Duration.ofMinutes(2));
+        return guard.getAddress();
+    }
+
+    private List<Object> listDialsOfRestart(SimulatedNode reader) {
+        List<Object> dialedAddresses = new ArrayList<>();
+        reader.setHostWrapper(host -> ForwardedDials.replaceTransport(host, (_, method, arguments) -> {
+            if (method.getName().equals("dial")) {
+                dialedAddresses.add(arguments[0]);
+            }
+            return method.invoke(host.transport(), arguments);
+        }));
+        restartAndJoin(reader);
+        return dialedAddresses;
+    }
+
+    @Test
     void memberOfAnotherColorAtASeedsAddressGetsNoLinkAndDoesNotStopTheReader() {
         SimulatedNode reader = startReaderWithSilentSeed();
         Seed replaced =

@@ -1,0 +1,24 @@
+# A reinstalled guard had a reader's address and served her chunks
+
+**Found by** an independent test of privacy.
+
+**Symptom.** A guard came back at its address with an invite of another color. Each later `get --invite` completed a
+handshake with it, and it served about 10 of her chunks.
+
+**Cause.** A dial was addressed to whoever ran at an address, and a failed guard stayed in the sample and was dialed at each
+start.
+
+**Fix.** The admission MAC covers the expected node id, so another member drops the dial. A guard that has failed is dialed
+again only once a lookup lists it at that address. The first version counted a dial as failed once it was late, but a short
+command ends before that, and all 3 downloads still sent 4 datagrams. A reader now saves every dial that is still open beside
+a linked guard as failed.
+
+**Tests.** `ConfinementTest.memberOfAnotherColorAtAGuardsAddressGetsNoLink` and
+`shortCommandKeepsTheNextOneFromDialingADepartedGuard`, `GuardSetTest.confinedNodeDialsAFailedGuardOnlyOnceALookupListsIt`,
+and `AdmissionTest.dialForAnotherMemberOrFromARejectedAddressGetsNoReply`.
+
+**Cost.** Nodes of 0.2.0 drop an addressed dial. A slow or absent guard takes one lookup before its next dial.
+
+**Open.** The first dial after the change still reaches the address, where a packet capture or a modified node sees its
+source (`departedGuardsAddressGetsNoDatagram`, expected to fail). She cannot ask any node without dialing a saved address
+first. Keeping her keys from that member would need its color, which it need not reveal.

@@ -1,0 +1,185 @@
+package org.zinder.zircon.node.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.model.SizeHistory;
+import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.config.ConfigException;
+import org.zinder.zircon.node.identity.Invite;
+
+/**
+ * Gives all of a user's readers of one network the same color, because they have one address ({@code unlinkable}). The
+ * {@link SharedStateFile} is the record of that color, also for nodes that have a data directory.
+ */
+final class SharedColor implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedColor.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    private final Path directory;
+    private final Invite invite;
+    private final Path file;
+    private @Nullable SharedStateFile lockedFile;
+
+    SharedColor(Path directory, Invite invite) {
+        this.directory = directory;
+        this.invite = invite;
+        this.file = SharedStateFile.resolveFile(directory, invite, ".json");
+    }
+
+    /**
+     * Returns the state with which a reader starts, given the {@code ownState} of her data directory. If no reader has
+     * selected a color yet, the shared file stays locked until {@link #recordState} receives one.
+     */
+    synchronized @Nullable SavedState adoptColor(@Nullable SavedState ownState) throws IOException {
+        if (ownState != null && ownState.isColorCommitted()) {
+            if (readCommittedState() instanceof SavedState shared && shared.color() != ownState.color()) {
+                throw new ConfigException(
+                        "the data directory's state.json and " + file + " have different colors, so the"
+                                + " guards of one could see what you read with the other. Delete one of the two files, and change"
+                                + " to another internet address if you have used both at this one");
+            }
+            recordState(ownState);
+            return ownState;
+        }
+        if (readCommittedState() == null) {
+            try {
+                lockFile();
+            } catch (FileSystemException exception) {
+                logWriteFailure(exception);
+            }
+        }
+        SavedState shared = readState();
+        if (shared != null && shared.isColorCommitted()) {
+            close();
+            return shared;
+        }
+        return shared != null && shared.pendingSeed() != null ? shared : ownState;
+    }
+
+    /**
+     * Records the color or the color conflict of a reader or confined volunteer. A failure does not stop the node, whose
+     * account may have no writable home directory.
+     */
+    synchronized void recordState(SavedState state) {
+        if (invite.getMember().role() != Role.READER && !state.confined()) {
+            return;
+        }
+        try {
+            if (createUpdate(state) != null) {
+                lockFile();
+                if (createUpdate(state) instanceof SavedState update) {
+                    FileStateStore.writeState(file, update);
+                }
+            }
+        } catch (IOException | ConfigException exception) {
+            logWriteFailure(exception);
+        }
+        if (state.isColorCommitted()) {
+            close();
+        }
+    }
+
+    /** Runs {@code onConflict} on {@code loop} once another process has recorded a color conflict. */
+    void watchForConflict(NodeLoop loop, Executor diskExecutor, Runnable onConflict) {
+        loop.schedule(
+                POLL_INTERVAL,
+                () -> diskExecutor.execute(() -> loop.execute(
+                        hasConflict() ? onConflict : () -> watchForConflict(loop, diskExecutor, onConflict))));
+    }
+
+    /** Releases the lock. */
+    @Override
+    public synchronized void close() {
+        try (var _ = lockedFile) {
+            lockedFile = null;
+        } catch (IOException exception) {
+            logWriteFailure(exception);
+        }
+    }
+
+    private boolean hasConflict() {
+        try {
+            return readCommittedState() instanceof SavedState shared && shared.hasColorConflict();
+        } catch (IOException | ConfigException exception) {
+            LOG.debug("Cannot read {}: {}", file, exception.toString());
+            return false;
+        }
+    }
+
+    /**
+     * Returns null if the file needs no change. A reader's guards stay in her data directory, which may be encrypted. A
+     * volunteer has no entry seed, and its color may have no seed at all, so other readers join through its guards.
+     */
+    private @Nullable SavedState createUpdate(SavedState state) throws IOException {
+        boolean required = readCommittedState() instanceof SavedState shared
+                ? !shared.hasColorConflict() && isSuperseded(shared, state)
+                : state.entrySeed() != null
+                        || state.pendingSeed() != null
+                        || !state.guards().isEmpty();
+        List<StateStore.SavedGuard> guards = state.entrySeed() == null ? state.guards() : List.of();
+        return required
+                ? new SavedState(
+                        state.color(),
+                        state.entrySeed(),
+                        guards,
+                        List.of(),
+                        SizeHistory.UNKNOWN,
+                        null,
+                        state.pendingSeed(),
+                        false)
+                : null;
+    }
+
+    private static boolean isSuperseded(SavedState shared, SavedState state) {
+        if (state.hasColorConflict()) {
+            return true;
+        }
+        if (shared.entrySeed() instanceof Seed recorded && state.entrySeed() instanceof Seed current) {
+            // A member of another color than the listed one has answered the reader's first dial.
+            return shared.color() != state.color()
+                    && shared.guards().isEmpty()
+                    && Addresses.format(recorded.address()).equals(Addresses.format(current.address()));
+        }
+        // A volunteer keeps its guards current until a command uses the file, which adds a size history.
+        return state.confined()
+                && shared.color() == state.color()
+                && shared.sizeHistory().equals(SizeHistory.UNKNOWN)
+                && !state.guards().isEmpty()
+                && !shared.guards().equals(state.guards());
+    }
+
+    private @Nullable SavedState readCommittedState() throws IOException {
+        return readState() instanceof SavedState state && state.isColorCommitted() ? state : null;
+    }
+
+    private @Nullable SavedState readState() throws IOException {
+        return Files.exists(file) ? FileStateStore.readState(file) : null;
+    }
+
+    private void lockFile() throws IOException {
+        if (lockedFile == null) {
+            lockedFile = new SharedStateFile(directory, invite);
+        }
+        lockedFile.acquireLock();
+    }
+
+    private void logWriteFailure(Exception exception) {
+        LOG.warn(
+                "Cannot record this node's color in {}, so another reader of this user may select another: {}",
+                file,
+                exception.toString());
+    }
+}

@@ -1,0 +1,104 @@
+package org.zinder.zircon.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.model.SizeHistory;
+import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.config.ConfigException;
+import org.zinder.zircon.node.identity.Authority;
+
+class SharedColorTest {
+    private static final InetSocketAddress SEED_ADDRESS = Addresses.parseUnresolved("127.0.0.1:9");
+
+    private final Authority authority = Authority.createInMemory(List.of(SEED_ADDRESS), 12);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void readerTakesTheColorAndCurrentGuardsOfAConfinedVolunteerOnly() throws IOException {
+        SharedColor volunteer = createSharedColor(Role.VOLUNTEER);
+        volunteer.recordState(createVolunteerState(1, false));
+        assertThat(directory).isEmptyDirectory();
+        volunteer.recordState(createVolunteerState(1, true));
+        volunteer.recordState(createVolunteerState(2, true));
+
+        SavedState adopted = createSharedColor(Role.READER).adoptColor(null);
+
+        assertThat(adopted.color()).isEqualTo(Color.BLUE);
+        assertThat(adopted.guards()).isEqualTo(createGuards(2, Color.BLUE));
+    }
+
+    @Test
+    void existingDataDirectoryRecordsItsColorWithoutItsGuardsAndAnotherColorIsRefused() throws IOException {
+        SavedState green = createReaderState(Color.GREEN);
+        assertThat(createSharedColor(Role.READER).adoptColor(green)).isEqualTo(green);
+
+        assertThatThrownBy(() -> createSharedColor(Role.READER).adoptColor(createReaderState(Color.RED)))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("different colors");
+        SavedState adopted = createSharedColor(Role.READER).adoptColor(null);
+        assertThat(adopted.color()).isEqualTo(Color.GREEN);
+        assertThat(adopted.guards()).isEmpty();
+    }
+
+    @Test
+    void recordFollowsTheColorThatAnsweredTheFirstDial() throws IOException {
+        SharedColor reader = createSharedColor(Role.READER);
+        assertThat(reader.adoptColor(null)).isNull();
+        reader.recordState(createReaderState(Color.RED));
+        reader.recordState(createReaderState(Color.GREEN));
+
+        assertThat(createSharedColor(Role.READER).adoptColor(null).color()).isEqualTo(Color.GREEN);
+    }
+
+    @Test
+    void readerStartsWithoutAWritableStateDirectory() throws IOException {
+        directory = Files.createFile(directory.resolve("file")).resolve("state");
+        SavedState state = createReaderState(Color.RED);
+
+        assertThat(createSharedColor(Role.READER).adoptColor(null)).isNull();
+        assertThat(createSharedColor(Role.READER).adoptColor(state)).isEqualTo(state);
+    }
+
+    private SharedColor createSharedColor(Role role) throws IOException {
+        return new SharedColor(directory, authority.mintInvite(role));
+    }
+
+    private static SavedState createReaderState(Color color) {
+        Seed seed = new Seed(SEED_ADDRESS, new Seed.Identity(new NodeId(3, 4), color));
+        return new SavedState(color, seed, createGuards(1, color), List.of(), SizeHistory.of(0, 100), null);
+    }
+
+    private static SavedState createVolunteerState(long guardLocation, boolean confined) {
+        return new SavedState(
+                Color.BLUE,
+                null,
+                createGuards(guardLocation, Color.BLUE),
+                List.of(),
+                SizeHistory.of(0, 100),
+                null,
+                null,
+                confined);
+    }
+
+    private static List<StateStore.SavedGuard> createGuards(long location, Color color) {
+        return List.of(new StateStore.SavedGuard(
+                new Contact(new NodeId(location, 0), color, Addresses.parse("127.0.0.1:9"), 1, false), 0));
+    }
+}
