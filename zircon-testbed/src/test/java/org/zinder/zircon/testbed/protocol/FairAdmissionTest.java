@@ -106,7 +106,7 @@ class FairAdmissionTest {
             }
             transport.listen(link -> {
                 @SuppressWarnings("unchecked")
-                Consumer<Link> acceptor = (Consumer<Link>) arguments[0];
+                Consumer<Link> acceptor = (Consumer<Link>) arguments[1];
                 acceptor.accept(link.getRemoteMember().role() == Role.READER ? assignPort(link) : link);
             });
             return null;

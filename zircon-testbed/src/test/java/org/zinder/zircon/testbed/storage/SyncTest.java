@@ -73,8 +73,8 @@ class SyncTest {
         Transport transport = (Transport) Proxy.newProxyInstance(
                 Transport.class.getClassLoader(), new Class<?>[] {Transport.class}, (_, method, arguments) -> {
                     if (method.getName().equals("listen")) {
-                        Consumer<@Nullable Link> acceptor = asLinkConsumer(arguments[0]);
-                        arguments[0] = (Consumer<Link>) link -> {
+                        Consumer<@Nullable Link> acceptor = asLinkConsumer(arguments[1]);
+                        arguments[1] = (Consumer<Link>) link -> {
                             if (blocked.contains(link.getRemoteAddress())) {
                                 link.close();
                             } else {
@@ -85,7 +85,7 @@ class SyncTest {
                         return host.scheduler()
                                 .schedule(
                                         Transport.DIAL_TIMEOUT,
-                                        () -> asLinkConsumer(arguments[1]).accept(null));
+                                        () -> asLinkConsumer(arguments[2]).accept(null));
                     }
                     return method.invoke(host.transport(), arguments);
                 });
