@@ -26,11 +26,25 @@ record CommandChecker(Timeline timeline) {
         return switch (promise) {
             case VERIFIED_BYTES -> succeeded && !isCheck && !command.expected().equals(command.received());
             case NO_FALSE_NOT_FOUND -> command.exitCode() == NOT_FOUND && precondition != Precondition.LOST;
-            case ACCURATE_CHECK -> succeeded && isCheck && !precondition.name().equalsIgnoreCase(command.received());
+            case ACCURATE_CHECK ->
+                isCheck && !hasExpectedState(command) && (succeeded || isDamageNeverReported(command));
             case REVOCATION -> succeeded && precondition == Precondition.INVITE_REVOKED;
             case DEFINED_ANSWER -> !hasDefinedExitCode(command);
             default -> false;
         };
+    }
+
+    private static boolean hasExpectedState(Command check) {
+        return check.precondition().name().equalsIgnoreCase(check.received());
+    }
+
+    /** One check of a corrupted file may time out, but a repetition must then report its state. */
+    private boolean isDamageNeverReported(Command check) {
+        return (check.precondition() == Precondition.RECOVERABLE || check.precondition() == Precondition.LOST)
+                && timeline.selectEvents(Command.class)
+                        .noneMatch(other -> other.item().equals(check.item())
+                                && other.precondition() == check.precondition()
+                                && hasExpectedState(other));
     }
 
     private boolean hasDefinedExitCode(Command command) {

@@ -64,12 +64,14 @@ record CommandClient(CommandRunner runner, String readerInvite) {
         }
     }
 
-    void checkHealth(Publication publication, Precondition precondition) throws IOException, InterruptedException {
+    /** Returns whether {@code check} printed the state of {@code precondition}. */
+    boolean checkHealth(Publication publication, Precondition precondition) throws IOException, InterruptedException {
         Result result = runner.runCommand(
                 List.of("check", publication.link(), "--json", "--invite", readerInvite), () -> false);
         String state =
                 History.JSON.readTree(result.stdout()).at("/summary/state").asString("");
         recordCommand(CommandKind.CHECK, precondition, Command.NO_NODE, publication.name(), result, "", state);
+        return precondition.name().equalsIgnoreCase(state);
     }
 
     private int runGet(

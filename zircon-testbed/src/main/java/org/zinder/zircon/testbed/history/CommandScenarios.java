@@ -20,6 +20,7 @@ import org.zinder.zircon.testbed.history.Event.Precondition;
 record CommandScenarios(Cluster cluster, History history, CommandWorkload commands) {
     private static final int DATA_CHUNK_COUNT = 20;
     private static final int PARITY_CHUNK_COUNT = 5;
+    private static final int MAX_CHECK_ATTEMPTS = 3;
 
     /** Corrupts every copy of one data chunk, then of as many as parity replaces, and then of one more. */
     void corruptFile() throws IOException, InterruptedException {
@@ -34,7 +35,11 @@ record CommandScenarios(Cluster cluster, History history, CommandWorkload comman
             }
             startIndex = endIndex;
             Precondition precondition = endIndex > PARITY_CHUNK_COUNT ? Precondition.LOST : Precondition.RECOVERABLE;
-            client.checkHealth(publication, precondition);
+            for (int attempt = 0; attempt < MAX_CHECK_ATTEMPTS; attempt++) {
+                if (client.checkHealth(publication, precondition)) {
+                    break;
+                }
+            }
             client.downloadContent(publication, precondition, false);
         }
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 
@@ -18,6 +19,11 @@ import org.zinder.zircon.testbed.cluster.ClusterNode;
  */
 final class CopyCounter implements AutoCloseable {
     private static final int RECENT_SLOT_COUNT = 32;
+
+    /** Each holds one descriptor per node. */
+    private static final int MAX_CONCURRENT_SEARCH_COUNT = 8;
+
+    private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCH_COUNT, true);
 
     private final List<SlotFile> retainedFiles = new CopyOnWriteArrayList<>();
 
@@ -35,8 +41,13 @@ final class CopyCounter implements AutoCloseable {
      * under {@code replicaCount}.
      */
     Set<Integer> findHolders(List<ClusterNode> nodes, byte[] chunk, int replicaCount) throws IOException {
-        List<SlotFile> currentFiles = SlotFile.openAll(nodes);
+        List<SlotFile.Snapshot> snapshots = SlotFile.takeSnapshots(nodes);
+        List<SlotFile> currentFiles = new ArrayList<>();
+        searchPermits.acquireUninterruptibly();
         try {
+            for (SlotFile.Snapshot snapshot : snapshots) {
+                snapshot.openFile().ifPresent(currentFiles::add);
+            }
             // In this order, a file that a concurrent wipe deletes is in at least one of the two lists.
             List<SlotFile> files = new ArrayList<>(currentFiles);
             for (SlotFile file : retainedFiles) {
@@ -45,7 +56,11 @@ final class CopyCounter implements AutoCloseable {
             Set<Integer> holders = searchSlots(files, RECENT_SLOT_COUNT, chunk);
             return holders.size() >= replicaCount ? holders : searchSlots(files, Long.MAX_VALUE, chunk);
         } finally {
-            SlotFile.closeAll(currentFiles);
+            try {
+                SlotFile.closeAll(currentFiles);
+            } finally {
+                searchPermits.release();
+            }
         }
     }
 

@@ -64,7 +64,9 @@ public final class HistoryReport {
             text.append("%-20s %s%n"
                     .formatted(
                             promise.name().toLowerCase(Locale.ROOT).replace('_', '-'),
-                            evidence.isEmpty() ? "holds" : "BROKEN, violations: " + evidence.size()));
+                            !evidence.isEmpty()
+                                    ? "BROKEN, violations: " + evidence.size()
+                                    : RuleCoverage.isTested(promise, timeline) ? "holds" : "not tested"));
             evidence.stream().limit(MAX_EXAMPLE_COUNT).forEach(line -> text.append("    " + line + "\n"));
         }
         return text.toString();

@@ -3,11 +3,15 @@ package org.zinder.zircon.testbed.history;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 import org.zinder.zircon.testbed.cluster.ClusterSettings;
 
@@ -25,6 +29,34 @@ record SlotFile(int nodeIndex, FileChannel channel, long slotCount) {
 
     /** A node narrows its radius at 94%. The difference allows for rounding in small stores. */
     private static final int FULL_PERCENT = 93;
+
+    /** The identity and size of a slot file at one time. It holds no descriptor. */
+    record Snapshot(ClusterNode node, BasicFileAttributes attributes) {
+        /** Empty if the file has since been deleted or replaced. */
+        Optional<SlotFile> openFile() throws IOException {
+            List<SlotFile> files = openAll(List.of(node));
+            if (takeSnapshots(List.of(node)).stream()
+                    .noneMatch(current -> Objects.equals(current.attributes.fileKey(), attributes.fileKey()))) {
+                closeAll(files);
+                return Optional.empty();
+            }
+            return files.stream()
+                    .findFirst()
+                    .map(file -> new SlotFile(node.index(), file.channel, attributes.size() / SLOT_BYTES));
+        }
+    }
+
+    static List<Snapshot> takeSnapshots(List<ClusterNode> nodes) throws IOException {
+        List<Snapshot> snapshots = new ArrayList<>();
+        for (ClusterNode node : nodes) {
+            try {
+                snapshots.add(new Snapshot(node, Files.readAttributes(getPath(node), BasicFileAttributes.class)));
+            } catch (NoSuchFileException _) {
+                // The node is new or wiped.
+            }
+        }
+        return snapshots;
+    }
 
     static List<SlotFile> openAll(List<ClusterNode> nodes) throws IOException {
         List<SlotFile> files = new ArrayList<>();

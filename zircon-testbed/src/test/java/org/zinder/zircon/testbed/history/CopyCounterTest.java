@@ -4,16 +4,25 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.testbed.cluster.ClusterNode;
 
@@ -81,6 +90,31 @@ class CopyCounterTest {
         assertThat(CopyCounter.countAllCopies(nodes))
                 .containsKey(Item.createChunk(2).id())
                 .doesNotContainKey(CHUNK.id());
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void concurrentSearchesHoldABoundedNumberOfDescriptors() throws Exception {
+        appendSlot(keptNode, Item.createChunk(2));
+        try (RandomAccessFile file =
+                new RandomAccessFile(SlotFile.getPath(keptNode).toFile(), "rw")) {
+            file.setLength(50_000_000);
+        }
+        List<ClusterNode> manyNodes = Collections.nCopies(50, keptNode);
+        File descriptors = new File("/proc/self/fd");
+        int initialCount = descriptors.list().length;
+
+        Callable<Integer> search = () -> {
+            assertThat(counter.findHolders(manyNodes, CHUNK.generateContent(), 1))
+                    .isEmpty();
+            return descriptors.list().length - initialCount;
+        };
+
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            assertThat(executor.invokeAll(Collections.nCopies(100, search)))
+                    .extracting(Future::resultNow)
+                    .allMatch(addedCount -> addedCount < 1000);
+        }
     }
 
     private static ClusterNode createNode(int index, Path directory) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinder.zircon.core.file.FileEncoder;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.testbed.history.Event.Answer;
 import org.zinder.zircon.testbed.history.Event.Operation;
 import org.zinder.zircon.testbed.history.Event.Request;
@@ -42,6 +47,28 @@ class HistoryCheckerTest {
         assertThat(HistoryReport.formatReport(events, HistoryChecker.findViolations(events)))
                 .containsPattern("read-back .* 1/1 +500 +500")
                 .doesNotContain("BROKEN");
+    }
+
+    @Test
+    void ruleWithoutEventsIsReportedAsNotTested() {
+        assertThat(HistoryReport.formatReport(events, Map.of()))
+                .containsPattern("ack-after-k +holds")
+                .containsPattern("repaired +not tested");
+
+        events.add(new Event.RepairResult(0, 1, 1, Map.of()));
+        assertThat(HistoryReport.formatReport(events, Map.of())).containsPattern("repaired +holds");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The checker counts no copies of parity or root chunks",
+            withExceptions = AssertionError.class)
+    void countsEveryChunkOfAFile() {
+        byte[] content = new byte[DataChunks.BLOCK_BYTES - 1];
+        FileEncoder.Ending file =
+                new FileEncoder(FileKey.generate(new SecureRandom())).finish(content, Metadata.ofFile("a"));
+
+        assertThat(DataChunks.encodeContent(file.link().getId(), content)).hasSameSizeAs(file.chunks());
     }
 
     @Test
@@ -167,6 +194,8 @@ class HistoryCheckerTest {
             CHECK,       INTACT,         -1,  3, lost,        NO_FALSE_NOT_FOUND
             CHECK,       RECOVERABLE,    -1,  0, intact,      ACCURATE_CHECK
             CHECK,       LOST,           -1,  0, recoverable, ACCURATE_CHECK
+            CHECK,       LOST,           -1, 75, unknown,     ACCURATE_CHECK
+            CHECK,       LOST,           -1,  3, lost,
             """)
     void judgesACommandByItsPrecondition(
             Event.CommandKind kind,
