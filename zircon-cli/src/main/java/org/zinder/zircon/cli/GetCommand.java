@@ -25,6 +25,9 @@ import picocli.CommandLine.Option;
             "Repeat an interrupted command to resume it."
         })
 final class GetCommand extends LinkCommand {
+    private static final int FILE_TYPE_MASK = 0xF000;
+    private static final int BLOCK_DEVICE_TYPE = 0x6000;
+
     @Option(
             names = {"-o", "--output"},
             paramLabel = "PATH",
@@ -51,15 +54,10 @@ final class GetCommand extends LinkCommand {
             writeToStream(target, StandardStreams.openOutput());
         } else if (descriptor.isPresent() && Files.isRegularFile(path)) {
             // The shell has opened the file, so it must be neither replaced nor truncated.
-            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
-                writeToStream(target, FileErrors.wrapOutput(path, Channels.newOutputStream(channel)));
-                FileErrors.runWithPath(path, () -> channel.force(true));
-            }
+            writeInPlace(target, path, StandardOpenOption.APPEND);
         } else if (isSpecialFile(path)) {
             // Renaming would replace the device or pipe itself, such as /dev/null.
-            try (OutputStream stream = FileErrors.wrapOutput(path, Files.newOutputStream(path))) {
-                writeToStream(target, stream);
-            }
+            writeInPlace(target, path, StandardOpenOption.WRITE);
         } else if (Files.isSymbolicLink(path) && Files.isRegularFile(path)) {
             saveToPath(target, path.toRealPath());
         } else {
@@ -73,6 +71,22 @@ final class GetCommand extends LinkCommand {
 
     private static boolean isSpecialFile(Path path) {
         return Files.exists(path) && !Files.isRegularFile(path) && !Files.isDirectory(path);
+    }
+
+    private static boolean isBlockDevice(Path path) throws IOException {
+        return path.getFileSystem().supportedFileAttributeViews().contains("unix")
+                && ((int) Files.getAttribute(path, "unix:mode") & FILE_TYPE_MASK) == BLOCK_DEVICE_TYPE;
+    }
+
+    private void writeInPlace(LinkTarget target, Path path, StandardOpenOption mode)
+            throws IOException, InterruptedException {
+        boolean supportsSync = Files.isRegularFile(path) || isBlockDevice(path);
+        try (FileChannel channel = FileChannel.open(path, mode)) {
+            writeToStream(target, FileErrors.wrapOutput(path, Channels.newOutputStream(channel)));
+            if (supportsSync) {
+                FileErrors.runWithPath(path, () -> channel.force(true));
+            }
+        }
     }
 
     private void writeToStream(LinkTarget target, OutputStream stream) throws IOException, InterruptedException {

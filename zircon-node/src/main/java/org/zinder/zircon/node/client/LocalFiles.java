@@ -2,12 +2,11 @@ package org.zinder.zircon.node.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -18,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.files.FileErrors;
@@ -29,7 +29,14 @@ public final class LocalFiles {
     private static final int HASH_NAME_BYTES = 12;
 
     /** Concurrent syncs share the file system's journal commits. */
-    private static final int MAX_CONCURRENT_SYNCS = 32;
+    static final int MAX_CONCURRENT_SYNCS = 32;
+
+    /** The JDK gives the text of an error, but not its number. */
+    private static final Pattern RESOURCE_FAILURE_REASON = Pattern.compile(
+            "(?i)no space left|not enough space|quota exceeded|too many open files|cannot allocate memory");
+
+    /** A new entry may need a cluster of its own and one for its parent, each of 128 KiB on a large exFAT volume. */
+    private static final long MIN_USABLE_BYTES = 256 * 1024;
 
     private LocalFiles() {}
 
@@ -101,9 +108,34 @@ public final class LocalFiles {
         }
     }
 
-    static void syncRecursively(Path root) throws IOException {
+    /** Throws {@code failure} if its cause is a lack of space in {@code directory}, or of another resource, and not a name. */
+    static void rethrowResourceFailure(FileSystemException failure, Path directory) throws IOException {
+        // Subclasses stand for other errors, such as a name that is taken.
+        if (failure.getClass() == FileSystemException.class
+                && (RESOURCE_FAILURE_REASON
+                                .matcher(String.valueOf(failure.getReason()))
+                                .find()
+                        || isFileSystemFull(directory))) {
+            throw failure;
+        }
+    }
+
+    /** Covers locales that translate the text of an error. */
+    private static boolean isFileSystemFull(Path directory) {
+        try {
+            FileStore store = Files.getFileStore(directory);
+            return store.getTotalSpace() > 0 && store.getUsableSpace() < MIN_USABLE_BYTES;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Syncs {@code root}, if it is a directory, and the directories below it. */
+    static void syncDirectories(Path root) throws IOException {
         ParallelMapper.mapElements(listRecursively(root), MAX_CONCURRENT_SYNCS, path -> {
-            syncPath(path);
+            if (Files.isDirectory(path)) {
+                PrivateFiles.syncDirectory(path);
+            }
             return path;
         });
     }
@@ -124,16 +156,6 @@ public final class LocalFiles {
             return child;
         } catch (InvalidPathException e) {
             throw new FileSystemException(name, null, e.getReason());
-        }
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        if (Files.isDirectory(path)) {
-            PrivateFiles.syncDirectory(path);
-        } else {
-            try (FileChannel channel = FileChannel.open(path, WRITE)) {
-                FileErrors.runWithPath(path, () -> channel.force(true));
-            }
         }
     }
 }

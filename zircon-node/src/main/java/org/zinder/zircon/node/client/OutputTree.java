@@ -21,7 +21,7 @@ import java.util.SequencedSet;
  * system refuses the name or takes it for another entry's. The published path of a directory ends with a slash.
  */
 final class OutputTree {
-    private interface Allocator {
+    interface Allocator {
         void allocatePath(Path path, boolean isDirectory) throws IOException;
     }
 
@@ -74,7 +74,7 @@ final class OutputTree {
                 .toList();
     }
 
-    private Path allocateEntry(String publishedPath, Allocator allocator) throws IOException {
+    Path allocateEntry(String publishedPath, Allocator allocator) throws IOException {
         Path path = directories.get(publishedPath);
         if (path == null) {
             int nameStart = publishedPath.lastIndexOf('/', publishedPath.length() - 2) + 1;
@@ -87,7 +87,7 @@ final class OutputTree {
         return path;
     }
 
-    /** File systems refuse a name with many different errors, so any error that another name avoids counts. */
+    /** File systems refuse a name with many different errors, so any that another name avoids counts, except lack of space. */
     private Path allocateChild(Path parent, String name, String publishedPath, Allocator allocator) throws IOException {
         boolean isDirectory = publishedPath.endsWith("/");
         try {
@@ -95,6 +95,7 @@ final class OutputTree {
             allocator.allocatePath(path, isDirectory);
             return path;
         } catch (FileSystemException refusal) {
+            LocalFiles.rethrowResourceFailure(refusal, root);
             // The root is for a path whose total length exceeds the system's limit.
             for (Path directory : List.of(parent, root)) {
                 try {
@@ -103,6 +104,7 @@ final class OutputTree {
                     substitutes.add(new SubstituteName(publishedPath, path));
                     return path;
                 } catch (FileSystemException e) {
+                    LocalFiles.rethrowResourceFailure(e, root);
                     refusal.addSuppressed(e);
                 }
             }

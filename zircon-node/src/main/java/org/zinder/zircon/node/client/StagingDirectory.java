@@ -3,6 +3,7 @@ package org.zinder.zircon.node.client;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -40,6 +41,7 @@ final class StagingDirectory implements AutoCloseable {
     private final Path logPath;
     private final StagingLock lock;
     private final ChecksumLog checksumLog;
+    private final FileSyncQueue syncQueue = new FileSyncQueue();
     private final Map<Path, Long> expectedFileSizes = new HashMap<>();
     private final List<Path> expectedDirectories = new ArrayList<>();
 
@@ -121,7 +123,21 @@ final class StagingDirectory implements AutoCloseable {
             channel.close();
             throw e;
         }
-        return checksumLog.wrapOutput(FileErrors.wrapOutput(file, Channels.newOutputStream(channel)));
+        OutputStream output = new FilterOutputStream(Channels.newOutputStream(channel)) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                out.write(bytes, offset, length);
+            }
+
+            @Override
+            public void close() {
+                // An interrupt closes the channel, and fails the write.
+                if (channel.isOpen()) {
+                    syncQueue.submitFile(file, channel);
+                }
+            }
+        };
+        return checksumLog.wrapOutput(FileErrors.wrapOutput(file, output));
     }
 
     /** Whether the destination's file system can hold a file of this name. */
@@ -129,7 +145,8 @@ final class StagingDirectory implements AutoCloseable {
         try {
             probeName(name);
             return true;
-        } catch (IOException refusal) {
+        } catch (FileSystemException refusal) {
+            LocalFiles.rethrowResourceFailure(refusal, path);
             // Throws if the cause is not the name but, for example, a full disk.
             probeName("probe");
             return false;
@@ -145,8 +162,13 @@ final class StagingDirectory implements AutoCloseable {
 
     void syncContent() throws IOException {
         checksumLog.finishBlock();
+        awaitFileSyncs();
+        LocalFiles.syncDirectories(getContentPath());
+    }
+
+    private void awaitFileSyncs() throws IOException {
         try {
-            LocalFiles.syncRecursively(getContentPath());
+            syncQueue.awaitSyncs();
         } catch (IOException e) {
             // Linux keeps pages that it failed to write in its cache, where a resumed download would verify them.
             checksumLog.clear();
@@ -191,6 +213,7 @@ final class StagingDirectory implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try (lock) {
+            awaitFileSyncs();
             if (Files.exists(getContentPath())) {
                 checksumLog.finishBlock();
                 return;

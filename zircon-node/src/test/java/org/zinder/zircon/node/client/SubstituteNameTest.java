@@ -2,6 +2,7 @@ package org.zinder.zircon.node.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
@@ -9,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.FileSystem;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,6 +66,21 @@ class SubstituteNameTest extends ClientFixture {
                     .extracting(SubstituteName::publishedPath)
                     .containsExactlyInAnyOrder("books?", "a.txt", "dir/", "why?.txt", "c: d.txt", "..\\..\\x", "f/");
         }
+    }
+
+    @Test
+    void fullDiskIsAnErrorAlthoughTheRootHasAFreeEntry() throws IOException {
+        OutputTree tree = new OutputTree(output);
+        Path fullDirectory = tree.createEntry("books/");
+
+        assertThatThrownBy(() -> tree.allocateEntry("books/a.txt", (path, _) -> {
+                    if (path.startsWith(fullDirectory)) {
+                        throw new FileSystemException(path.toString(), null, "No space left on device");
+                    }
+                    Files.createFile(path);
+                }))
+                .hasMessageContaining("No space left");
+        assertThat(tree.listSubstitutes(output)).isEmpty();
     }
 
     /** The content of each file is its path. */
