@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +25,17 @@ import org.zinder.zircon.node.transfer.FileService;
 /** One node's HTTP API and web page, as described in {@code docs/http-api.md}. */
 public final class ApiServer implements AutoCloseable {
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    private static final int MAX_CHUNK_UPLOAD_COUNT = 256;
+    private static final int MAX_CHUNK_FETCH_COUNT = 1024;
+    private static final int MAX_PUBLIC_REQUEST_COUNT = 128;
+
+    /** Each holds a few decoded pages, which have up to 512 KiB. */
+    private static final int MAX_DIRECTORY_SCAN_COUNT = 32;
+
+    /** Each holds decoded pages of up to six posting lists. */
+    private static final int MAX_SEARCH_COUNT = 8;
+
+    private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(10);
 
     private final HttpListener listener;
 
@@ -59,38 +71,66 @@ public final class ApiServer implements AutoCloseable {
                 exchange -> exchange.sendBytes(OK, METRICS_TYPE, metrics.get().getBytes(UTF_8)));
         router.addPrefixRoute(GET, ApiProof.PATH_PREFIX, Access.PUBLIC, authenticator::sendProof);
         var chunks = new ChunkEndpoints(network, System::nanoTime);
-        router.addPrefixRoute(GET, "/v1/chunks/", Access.READ, chunks::getChunk);
-        router.addRoute(PUT, "/v1/chunks", Access.FULL, chunks::putChunk);
-        addPageRoutes(router, authenticator);
-        addFileRoutes(router, authenticator, new FileService(network));
+        var fetchLimit = new RequestLimit(MAX_CHUNK_FETCH_COUNT, "chunk fetches", Duration.ZERO);
+        var uploadLimit = new RequestLimit(MAX_CHUNK_UPLOAD_COUNT, "chunk uploads", Duration.ZERO);
+        router.addPrefixRoute(GET, "/v1/chunks/", Access.READ, fetchLimit.wrapPrefixHandler(chunks::getChunk));
+        router.addRoute(PUT, "/v1/chunks", Access.FULL, uploadLimit.wrapHandler(chunks::putChunk));
+        var publicLimit = new RequestLimit(MAX_PUBLIC_REQUEST_COUNT, "requests without a token", Duration.ZERO);
+        addPageRoutes(router, authenticator, publicLimit);
+        addFileRoutes(router, authenticator, new FileService(network), publicLimit);
         return new ApiServer(HttpListener.bind(address, router), router);
     }
 
-    private static void addPageRoutes(Router router, Authenticator authenticator) {
-        router.addRoute(GET, "/", Access.PUBLIC, exchange -> PageEndpoints.sendAsset(exchange, "index.html"));
-        router.addPrefixRoute(GET, "/assets/", Access.PUBLIC, PageEndpoints::sendAsset);
+    private static void addPageRoutes(Router router, Authenticator authenticator, RequestLimit publicLimit) {
+        router.addRoute(
+                GET,
+                "/",
+                Access.PUBLIC,
+                publicLimit.wrapHandler(exchange -> PageEndpoints.sendAsset(exchange, "index.html")));
+        router.addPrefixRoute(GET, "/assets/", Access.PUBLIC, publicLimit.wrapPrefixHandler(PageEndpoints::sendAsset));
         router.addRoute(POST, "/v1/sign-ins", Access.FULL, authenticator::createSignIn);
-        router.addRoute(POST, "/v1/sessions", Access.PUBLIC, authenticator::createSession);
+        router.addRoute(POST, "/v1/sessions", Access.PUBLIC, publicLimit.wrapHandler(authenticator::createSession));
     }
 
-    private static void addFileRoutes(Router router, Authenticator authenticator, FileService service) {
+    private static void addFileRoutes(
+            Router router, Authenticator authenticator, FileService service, RequestLimit publicLimit) {
+        var scanLimit = new RequestLimit(MAX_DIRECTORY_SCAN_COUNT, "listings and checks", PERMIT_TIMEOUT);
+        var searchLimit = new RequestLimit(MAX_SEARCH_COUNT, "searches", PERMIT_TIMEOUT);
         var guard = new TransferGuard();
         router.addPrefixRoute(
                 GET, "/v1/paths/", Access.READ, guard.wrapPrefixHandler(new PathEndpoint(service)::resolvePath));
-        var files = new FileEndpoints(service);
+        // Not scanLimit: a client lists a collection's directory while its download is open.
+        var files = new FileEndpoints(
+                service, new RequestLimit(MAX_DIRECTORY_SCAN_COUNT, "directory downloads", PERMIT_TIMEOUT));
         router.addRoute(POST, "/v1/files", Access.FULL, guard.wrapHandler(files::publishFile));
         router.addPrefixRoute(GET, "/v1/uploads/", Access.FULL, files::getUploadProgress);
         router.addPrefixRoute(GET, "/v1/files/", Access.READ, guard.wrapPrefixHandler(files::getFile));
-        router.addPrefixRoute(GET, "/v1/checks/", Access.READ, guard.wrapPrefixHandler(files::checkFile));
+        router.addPrefixRoute(
+                GET,
+                "/v1/checks/",
+                Access.READ,
+                guard.wrapPrefixHandler(scanLimit.wrapPrefixHandler(files::checkFile)));
         var names = new NameEndpoints(service.getNames());
         router.addRoute(POST, "/v1/names", Access.FULL, names::createName);
         router.addPrefixRoute(GET, "/v1/names/", Access.READ, guard.wrapPrefixHandler(names::resolveName));
         router.addRoute(POST, "/v1/editions", Access.FULL, guard.wrapHandler(names::publishEdition));
 
         var collections = new CollectionEndpoints(service);
-        router.addPrefixRoute(GET, "/v1/listings/", Access.READ, guard.wrapPrefixHandler(collections::listChildren));
-        router.addPrefixRoute(GET, "/v1/searches/", Access.READ, guard.wrapPrefixHandler(collections::searchFiles));
-        router.addPrefixRoute(GET, "/v1/entries/", Access.READ, guard.wrapPrefixHandler(collections::listEntries));
+        router.addPrefixRoute(
+                GET,
+                "/v1/listings/",
+                Access.READ,
+                guard.wrapPrefixHandler(scanLimit.wrapPrefixHandler(collections::listChildren)));
+        router.addPrefixRoute(
+                GET,
+                "/v1/searches/",
+                Access.READ,
+                guard.wrapPrefixHandler(searchLimit.wrapPrefixHandler(collections::searchFiles)));
+        router.addPrefixRoute(
+                GET,
+                "/v1/entries/",
+                Access.READ,
+                guard.wrapPrefixHandler(scanLimit.wrapPrefixHandler(collections::listEntries)));
         router.addPrefixRoute(GET, "/v1/roots/", Access.READ, guard.wrapPrefixHandler(collections::getRoot));
         var tickets = new TicketEndpoints(service);
         router.addRoute(POST, "/v1/tickets", Access.READ, guard.wrapHandler(tickets::createTicket));
@@ -102,12 +142,12 @@ public final class ApiServer implements AutoCloseable {
             tickets.revokeTickets(exchange);
             exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
         });
-        router.addRoute(POST, "/v1/sign-outs", Access.PUBLIC, exchange -> {
+        router.addRoute(POST, "/v1/sign-outs", Access.PUBLIC, publicLimit.wrapHandler(exchange -> {
             if (authenticator.revokeSession(exchange)) {
                 tickets.revokeTickets(exchange);
             }
             exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
-        });
+        }));
     }
 
     /**

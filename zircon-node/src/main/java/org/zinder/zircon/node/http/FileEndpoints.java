@@ -24,12 +24,14 @@ import org.zinder.zircon.node.transfer.Publication;
 /** Publishes, fetches, lists and checks files and directories. */
 final class FileEndpoints {
     private final FileService files;
+    private final RequestLimit directoryLimit;
 
     record LinkResponse(String link) {}
 
     record EntryLine(String path, long sizeBytes) {}
 
-    FileEndpoints(FileService files) {
+    FileEndpoints(FileService files, RequestLimit directoryLimit) {
+        this.directoryLimit = directoryLimit;
         this.files = files;
     }
 
@@ -60,15 +62,17 @@ final class FileEndpoints {
     }
 
     /** {@code GET /v1/files/{id}[/path]}. With {@code raw=true}, a directory is the whole packed collection. */
-    void getFile(Exchange exchange, String idAndPath) throws IOException {
+    void getFile(Exchange exchange, String idAndPath) throws IOException, InterruptedException {
         LinkTarget target = Resource.parseTarget(idAndPath);
         try (Closeable _ = FileResponse.prefetchBody(exchange, files, target);
                 Publication publication = files.open(target.link())) {
             Resource resource = Resource.resolveTarget(publication, target);
-            if (resource.directory() && !"true".equals(exchange.getTarget().getParameter("raw"))) {
-                sendListing(exchange, publication, resource);
-            } else {
-                new FileResponse(exchange, publication, resource, _ -> {}).send();
+            try (Closeable _ = resource.directory() ? directoryLimit.acquirePermit() : () -> {}) {
+                if (resource.directory() && !"true".equals(exchange.getTarget().getParameter("raw"))) {
+                    sendListing(exchange, publication, resource);
+                } else {
+                    new FileResponse(exchange, publication, resource, _ -> {}).send();
+                }
             }
         }
     }

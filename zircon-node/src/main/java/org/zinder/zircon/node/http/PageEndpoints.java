@@ -1,11 +1,16 @@
 package org.zinder.zircon.node.http;
 
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URL;
+import java.net.URLConnection;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
 
@@ -26,6 +31,8 @@ final class PageEndpoints {
             "svg", "image/svg+xml",
             "wasm", "application/wasm");
 
+    private static byte @Nullable [] patchedWorker;
+
     private PageEndpoints() {}
 
     /** {@code GET /assets/{name}}. */
@@ -35,21 +42,32 @@ final class PageEndpoints {
         String resource = segments.length == 2 && WEBJARS_BY_DIRECTORY.get(segments[0]) instanceof String webjar
                 ? "/META-INF/resources/webjars/" + webjar + "/" + segments[1]
                 : "page/" + name;
-        try (InputStream input = matcher.matches() ? PageEndpoints.class.getResourceAsStream(resource) : null) {
-            if (input == null) {
-                throw Problem.notFound("no asset has this name");
-            }
+        URL url = matcher.matches() ? PageEndpoints.class.getResource(resource) : null;
+        if (url == null) {
+            throw Problem.notFound("no asset has this name");
+        }
+        URLConnection asset = url.openConnection();
+        try (InputStream input = asset.getInputStream()) {
             if (name.equals("frame.html")) {
                 BrowserPolicy.setFrameHeaders(exchange);
             } else {
                 BrowserPolicy.setPageHeaders(exchange);
             }
             String contentType = CONTENT_TYPES.getOrDefault(matcher.group(1), "application/octet-stream");
-            byte[] content = input.readAllBytes();
-            exchange.sendBytes(
-                    HttpResponseStatus.OK,
-                    contentType,
-                    name.equals(PdfWorkerPatch.ASSET_NAME) ? PdfWorkerPatch.applyPatch(content) : content);
+            if (name.equals(PdfWorkerPatch.ASSET_NAME)) {
+                exchange.sendBytes(HttpResponseStatus.OK, contentType, getPatchedWorker(input));
+            } else {
+                var headers = new DefaultHttpHeaders().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+                input.transferTo(exchange.startResponse(HttpResponseStatus.OK, headers, asset.getContentLengthLong()));
+            }
         }
+    }
+
+    /** All responses share one copy. */
+    private static synchronized byte[] getPatchedWorker(InputStream original) throws IOException {
+        if (patchedWorker == null) {
+            patchedWorker = PdfWorkerPatch.applyPatch(original.readAllBytes());
+        }
+        return patchedWorker;
     }
 }

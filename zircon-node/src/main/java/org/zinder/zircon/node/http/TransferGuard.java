@@ -1,8 +1,9 @@
 package org.zinder.zircon.node.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.Closeable;
 import java.io.UncheckedIOException;
-import java.util.concurrent.Semaphore;
+import java.time.Duration;
 import org.zinder.zircon.core.file.MalformedContentException;
 import org.zinder.zircon.node.http.server.Handler;
 import org.zinder.zircon.node.http.server.Problem;
@@ -13,7 +14,7 @@ final class TransferGuard {
     /** A request beyond this count gets 503 at once. */
     static final int MAX_TRANSFER_COUNT = 128;
 
-    private final Semaphore permits = new Semaphore(MAX_TRANSFER_COUNT);
+    private final RequestLimit limit = new RequestLimit(MAX_TRANSFER_COUNT, "transfers", Duration.ZERO);
 
     Router.PrefixHandler wrapPrefixHandler(Router.PrefixHandler handler) {
         return (exchange, suffix) ->
@@ -22,10 +23,7 @@ final class TransferGuard {
 
     Handler wrapHandler(Handler handler) {
         return exchange -> {
-            if (!permits.tryAcquire()) {
-                throw Problem.retryLater("the node already runs " + MAX_TRANSFER_COUNT + " transfers; retry later");
-            }
-            try {
+            try (Closeable _ = limit.acquirePermit()) {
                 handler.handle(exchange);
             } catch (TransferException e) {
                 throw createProblem(e);
@@ -35,8 +33,6 @@ final class TransferGuard {
                 throw createProblem(HttpResponseStatus.BAD_REQUEST, e);
             } catch (UncheckedIOException e) {
                 throw e.getCause();
-            } finally {
-                permits.release();
             }
         };
     }

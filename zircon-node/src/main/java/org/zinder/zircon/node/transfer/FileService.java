@@ -37,6 +37,7 @@ public final class FileService {
     /** Belongs to the node's thread. */
     private final ReadAheadBudget budget;
 
+    private final PageCacheBudget pageBudget = new PageCacheBudget();
     private final Semaphore uploadPermits = new Semaphore(MAX_RUNNING_UPLOAD_COUNT, true);
     private final SecureRandom random = new SecureRandom();
     private final Map<FileLink, Reference> openLinks = new HashMap<>();
@@ -150,7 +151,8 @@ public final class FileService {
         Reference reference = openLinks.get(link);
         SharedContent content = reference == null
                 ? new SharedContent(
-                        new ChunkTree(network, network.openSession(), link, budget, editions.findRoot(link)))
+                        new ChunkTree(network, network.openSession(), link, budget, editions.findRoot(link)),
+                        pageBudget)
                 : reference.content();
         openLinks.put(link, new Reference(content, reference == null ? 1 : reference.count() + 1));
         return content;

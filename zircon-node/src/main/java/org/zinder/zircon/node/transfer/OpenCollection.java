@@ -26,15 +26,21 @@ final class OpenCollection implements PageCache.Fetcher {
     private final ChunkNetwork.Session session;
     private final Function<FileLink, SharedContent> contentFactory;
     private final PageCache pages = new PageCache(this, MAX_CACHED_PAGE_COUNT);
+    private final PageCacheBudget pageBudget;
     private final CollectionReader reader;
     private final SequencedMap<FileLink, SharedContent> sources = new LinkedHashMap<>();
 
     /** The results of {@code contentFactory} use {@code session} too, so they are not closed. */
     OpenCollection(
-            CollectionRoot root, ChunkNetwork.Session session, Function<FileLink, SharedContent> contentFactory) {
+            CollectionRoot root,
+            ChunkNetwork.Session session,
+            Function<FileLink, SharedContent> contentFactory,
+            PageCacheBudget pageBudget) {
+        this.pageBudget = pageBudget;
         this.session = session;
         this.contentFactory = contentFactory;
         reader = new CollectionReader(root, pages);
+        pageBudget.addCache(pages);
     }
 
     CollectionReader getReader() {
@@ -66,6 +72,7 @@ final class OpenCollection implements PageCache.Fetcher {
     }
 
     void close() {
+        pageBudget.removeCache(pages);
         pages.close();
     }
 

@@ -26,6 +26,7 @@ public final class PageCache implements PageSource, AutoCloseable {
     private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT, true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final SequencedMap<PageAddress, Slot> slots = new LinkedHashMap<>();
+    private int sharePageCount = Integer.MAX_VALUE;
 
     /** The two ways to read a page. Both block. */
     public interface Fetcher {
@@ -38,6 +39,7 @@ public final class PageCache implements PageSource, AutoCloseable {
 
     private static final class Slot {
         final Future<byte[]> block;
+        volatile boolean wasRead;
 
         /** A decoded page is up to 30 times the size of its block, so the collector may drop it. */
         volatile SoftReference<Page> page = new SoftReference<>(null);
@@ -53,13 +55,25 @@ public final class PageCache implements PageSource, AutoCloseable {
     }
 
     @Override
-    public void prefetchPage(PageAddress address) {
-        var _ = getSlot(address);
+    public synchronized void prefetchPage(PageAddress address) {
+        // In a reduced cache, further pages would evict those that are needed first.
+        if (sharePageCount >= capacityPageCount
+                || slots.containsKey(address)
+                || slots.values().stream().filter(slot -> !slot.wasRead).count() < sharePageCount / 2) {
+            var _ = getSlot(address);
+        }
+    }
+
+    /** Limits the cache to {@code pageCount} pages, if that is below its capacity. */
+    synchronized void setShare(int pageCount) {
+        sharePageCount = pageCount;
+        evictExcessPages();
     }
 
     @Override
     public Page getPage(PageAddress address) throws IOException {
         Slot slot = getSlot(address);
+        slot.wasRead = true;
         Page page = slot.page.get();
         if (page == null) {
             page = new Page(Blocking.await(slot.block::get));
@@ -80,10 +94,14 @@ public final class PageCache implements PageSource, AutoCloseable {
             slot = new Slot(executor.submit(() -> fetchBlock(address)));
         }
         slots.putLast(address, slot);
-        if (slots.size() > capacityPageCount) {
+        evictExcessPages();
+        return slot;
+    }
+
+    private void evictExcessPages() {
+        while (slots.size() > Math.min(capacityPageCount, sharePageCount)) {
             slots.pollFirstEntry();
         }
-        return slot;
     }
 
     private byte[] fetchBlock(PageAddress address) throws IOException, InterruptedException {

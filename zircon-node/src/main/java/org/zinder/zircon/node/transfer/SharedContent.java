@@ -20,14 +20,17 @@ import org.zinder.zircon.core.host.Cancellable;
 /** What the concurrent requests for one link share: tunnels, the hash tree and a directory's pages. */
 final class SharedContent {
     private final ChunkTree tree;
+    private final PageCacheBudget pageBudget;
     private final Queue<RangeStream> prefetchedStreams = new ConcurrentLinkedQueue<>();
     private final Lock directoryLock = new ReentrantLock();
 
     private byte @Nullable [] firstBlock;
     private @Nullable DirectoryReader directory;
     private volatile @Nullable OpenCollection collection;
+    private volatile boolean closed;
 
-    SharedContent(ChunkTree tree) {
+    SharedContent(ChunkTree tree, PageCacheBudget pageBudget) {
+        this.pageBudget = pageBudget;
         this.tree = tree;
     }
 
@@ -54,7 +57,14 @@ final class SharedContent {
             if (collection == null && getSizeBytes() > 0 && getFirstBlock()[0] == CollectionRoot.VERSION) {
                 CollectionRoot root = CollectionRoot.decode(readRange(0, getSizeBytes()));
                 collection = new OpenCollection(
-                        root, tree.getSession(), source -> new SharedContent(tree.openInSameSession(source)));
+                        root,
+                        tree.getSession(),
+                        source -> new SharedContent(tree.openInSameSession(source), pageBudget),
+                        pageBudget);
+                // A cancelled read may get here after close(), and must not keep a share of pageBudget.
+                if (closed) {
+                    collection.close();
+                }
             }
             return Optional.ofNullable(collection);
         } finally {
@@ -107,6 +117,7 @@ final class SharedContent {
     }
 
     void close() {
+        closed = true;
         if (collection instanceof OpenCollection openCollection) {
             openCollection.close();
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Runs a test's scenario in a JVM that exits when its small heap is full. */
@@ -12,18 +13,19 @@ public final class CappedHeap {
 
     private CappedHeap() {}
 
-    public static void assertMainSucceeds(Class<?> mainClass, int heapMebibytes) throws Exception {
+    public static void assertMainSucceeds(Class<?> mainClass, int heapMebibytes, String... arguments) throws Exception {
         Path logFile = Fixtures.createTemporaryFile("output.log");
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx" + heapMebibytes + "m",
-                        "-XX:+UseSerialGC",
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "--enable-native-access=ALL-UNNAMED",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        mainClass.getName())
-                .redirectErrorStream(true)
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName());
+        builder.command().addAll(List.of(arguments));
+        Process process = builder.redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
         try {

@@ -16,6 +16,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     /** Reading from the socket pauses while this many parts wait for the handler. */
-    private static final int MAX_QUEUED_PART_COUNT = 8;
+    private static final int MAX_QUEUED_PART_COUNT = 4;
+
+    /** It also pauses at this many queued body bytes until the handler starts to read the body. */
+    private static final int MAX_UNREQUESTED_BODY_BYTES = 1024;
 
     /** How long a client may send or accept nothing. A paused player reconnects with a Range header. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
@@ -40,6 +44,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private final Handler handler;
     private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
     private final Thread thread;
+    private final Runnable onRequestFinished;
+    private volatile boolean isBodyRequested;
+    private volatile boolean discardsInput;
 
     sealed interface Part {}
 
@@ -48,7 +55,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
     record Body(byte[] bytes, boolean last, boolean malformed) implements Part {}
 
-    Connection(SocketChannel channel, Handler handler) {
+    Connection(SocketChannel channel, Handler handler, Runnable onRequestFinished) {
+        this.onRequestFinished = onRequestFinished;
         this.channel = channel;
         this.handler = handler;
         this.thread = Thread.ofVirtual().unstarted(this::serveRequests);
@@ -75,6 +83,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (discardsInput) {
+            // The empty part restarts the idle timeout.
+            if (parts.isEmpty()) {
+                parts.add(new Body(new byte[0], false, false));
+            }
+            return;
+        }
         if (message instanceof HttpRequest request) {
             parts.add(new Head(request));
         }
@@ -86,8 +101,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         updateAutoRead();
     }
 
-    private synchronized void updateAutoRead() {
-        channel.config().setAutoRead(parts.size() < MAX_QUEUED_PART_COUNT);
+    /** Runs on the event loop: from another thread, Netty applies a pause later, possibly after the next resume. */
+    private void updateAutoRead() {
+        int queuedBytes = 0;
+        for (Part part : parts) {
+            queuedBytes += part instanceof Body body ? body.bytes().length : 0;
+        }
+        channel.config()
+                .setAutoRead(parts.size() < MAX_QUEUED_PART_COUNT
+                        && (isBodyRequested || queuedBytes < MAX_UNREQUESTED_BODY_BYTES));
     }
 
     private void serveRequests() {
@@ -95,13 +117,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             while (takePart(IDLE_TIMEOUT) instanceof Head(HttpRequest request)) {
                 Exchange exchange = new Exchange(this, request);
                 runHandler(exchange);
+                isBodyRequested = false;
                 if (!exchange.finishResponse()) {
                     discardInput();
                     return;
                 }
+                onRequestFinished.run();
             }
-        } catch (IOException | InterruptedException _) {
-            // The client left, or the response failed in mid-body. Closing the socket reports the latter.
+        } catch (IOException | InterruptedException | RejectedExecutionException _) {
+            // The client left, the server closed, or the response failed in mid-body, which closing reports.
         } finally {
             var _ = channel.close();
         }
@@ -120,6 +144,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void discardInput() throws IOException {
+        discardsInput = true;
         var _ = channel.shutdownOutput();
         long deadlineNanos = System.nanoTime() + LINGER_TIMEOUT.toNanos();
         while (System.nanoTime() - deadlineNanos < 0) {
@@ -128,6 +153,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     Body takeBodyPart() throws IOException {
+        isBodyRequested = true;
         if (takePart(IDLE_TIMEOUT) instanceof Body body && !body.malformed()) {
             return body;
         }
@@ -140,9 +166,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             if (part == null) {
                 throw new SocketTimeoutException("the client sent nothing for " + timeout);
             }
-            updateAutoRead();
+            channel.eventLoop().execute(this::updateAutoRead);
             return part;
-        } catch (InterruptedException _) {
+        } catch (InterruptedException | RejectedExecutionException _) {
             throw restoreInterrupt();
         }
     }

@@ -28,6 +28,7 @@ public final class Exchange {
 
     private static final int MAX_JSON_BODY_BYTES = 16 * 1024;
     private static final int RETRY_AFTER_SECONDS = 2;
+    private static final int MAX_WRITE_BYTES = 32 * 1024;
 
     private final Connection connection;
     private final HttpRequest request;
@@ -159,7 +160,8 @@ public final class Exchange {
 
     /** Ends the response, and returns whether the connection can carry another request. */
     boolean finishResponse() throws IOException {
-        connection.write(LastHttpContent.EMPTY_LAST_CONTENT, !keepAlive);
+        // Draining keeps unread responses to pipelined requests from accumulating.
+        connection.write(LastHttpContent.EMPTY_LAST_CONTENT, true);
         return keepAlive;
     }
 
@@ -171,8 +173,11 @@ public final class Exchange {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            var content = ByteBufAllocator.DEFAULT.ioBuffer(length).writeBytes(bytes, offset, length);
-            connection.write(new DefaultHttpContent(content), false);
+            for (int start = 0; start < length; start += MAX_WRITE_BYTES) {
+                int count = Math.min(MAX_WRITE_BYTES, length - start);
+                var content = ByteBufAllocator.DEFAULT.ioBuffer(count).writeBytes(bytes, offset + start, count);
+                connection.write(new DefaultHttpContent(content), false);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.http.server;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -12,10 +13,10 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
 
 /** A listening socket and its connections. */
 public final class HttpListener implements AutoCloseable {
@@ -28,8 +29,13 @@ public final class HttpListener implements AutoCloseable {
     /** Browsers send the cookies of every other local application, because cookies ignore the port. */
     private static final int MAX_HEADER_BYTES = 32 * 1024;
 
-    private static final int MAX_BODY_PART_BYTES = 64 * 1024;
-    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(64 * 1024, 256 * 1024);
+    private static final int MAX_BODY_PART_BYTES = 32 * 1024;
+    private static final int REQUEST_BUDGET_BYTES = 16 << 20;
+
+    /** The kernel reports progress only when a third of this has drained, and would grow it to 4 MB by default. */
+    private static final int SEND_BUFFER_BYTES = 128 * 1024;
+
+    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(32 * 1024, 64 * 1024);
 
     private final Channel serverChannel;
     private final ChannelGroup connections;
@@ -43,15 +49,17 @@ public final class HttpListener implements AutoCloseable {
     public static HttpListener bind(InetSocketAddress address, Handler handler) throws IOException {
         EventLoopGroup eventLoops = SharedEventLoops.acquireGroup();
         ChannelGroup connections = new DefaultChannelGroup(eventLoops.next(), true);
+        Semaphore budgetBytes = new Semaphore(REQUEST_BUDGET_BYTES);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
                 .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        acceptConnection(channel, connections, handler);
+                        acceptConnection(channel, connections, handler, budgetBytes);
                     }
                 })
                 .bind(address)
@@ -63,7 +71,8 @@ public final class HttpListener implements AutoCloseable {
         return new HttpListener(binding.channel(), connections);
     }
 
-    private static void acceptConnection(SocketChannel channel, ChannelGroup connections, Handler handler) {
+    private static void acceptConnection(
+            SocketChannel channel, ChannelGroup connections, Handler handler, Semaphore budgetBytes) {
         if (connections.size() >= MAX_CONNECTION_COUNT) {
             var _ = channel.close();
             return;
@@ -73,8 +82,15 @@ public final class HttpListener implements AutoCloseable {
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_BODY_PART_BYTES);
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(
+                        AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM,
+                        AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL,
+                        MAX_BODY_PART_BYTES));
+        var decoder = new BudgetedRequestDecoder(limits, budgetBytes);
+        var _ = channel.closeFuture().addListener(_ -> decoder.releaseBudget());
         channel.pipeline()
-                .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), new Connection(channel, handler));
+                .addLast(decoder, new HttpResponseEncoder(), new Connection(channel, handler, decoder::finishRequest));
     }
 
     public InetSocketAddress getAddress() {
