@@ -8,7 +8,7 @@ handshake with it, and it served about 10 of her chunks.
 **Cause.** A dial was addressed to whoever ran at an address, and a failed guard stayed in the sample and was dialed at each
 start.
 
-**Fix.** The admission MAC covers the expected node id, so another member drops the dial. A guard that has failed is dialed
+**Fix.** The connection id encodes the expected node id, so another member drops the dial. A guard that has failed is dialed
 again only once a lookup lists it at that address. The first version counted a dial as failed once it was late, but a short
 command ends before that, and all 3 downloads still sent 4 datagrams. A reader now saves every dial that is still open beside
 a linked guard as failed.
@@ -17,7 +17,10 @@ a linked guard as failed.
 `shortCommandKeepsTheNextOneFromDialingADepartedGuard`, `GuardSetTest.confinedNodeDialsAFailedGuardOnlyOnceALookupListsIt`,
 and `AdmissionTest.dialForAnotherMemberOrFromARejectedAddressGetsNoReply`.
 
-**Cost.** Nodes of 0.2.0 drop an addressed dial. A slow or absent guard takes one lookup before its next dial.
+A tester then found that nodes of 0.2.0 dropped every dial of an upgraded reader, because the addressee was part of the
+admission MAC. It moved to the connection id (`AdmissionTest.addressedDialHasTheMacThatThePreviousReleaseChecks`).
+
+**Cost.** 1 in 8,192 dials from a node of 0.2.0 fails. A slow or absent guard takes one lookup before its next dial.
 
 **Open.** The first dial after the change still reaches the address, where a packet capture or a modified node sees its
 source (`departedGuardsAddressGetsNoDatagram`, expected to fail). She cannot ask any node without dialing a saved address

@@ -29,6 +29,7 @@ import org.apache.hc.core5.http.TruncatedChunkException;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.MalformedContentException;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.transfer.TransferException;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
@@ -38,6 +39,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One HTTP exchange, on a connection of its own. */
 final class ApiRequest {
+    private static final int HTTP_UNPROCESSABLE_CONTENT = 422;
     private static final int HTTP_INSUFFICIENT_STORAGE = 507;
     private static final Duration FREEZE_TIMEOUT = Duration.ofMinutes(5);
     private static final int BODY_CHUNK_BYTES = 65_536;
@@ -167,6 +169,7 @@ final class ApiRequest {
             case HTTP_CONFLICT -> new TransferException(Reason.CONTENT_CHANGED, detail);
             case HTTP_INSUFFICIENT_STORAGE -> new TransferException(Reason.NETWORK_FULL, detail);
             case HTTP_UNAVAILABLE -> new TransferException(Reason.RETRY_LATER, detail);
+            case HTTP_UNPROCESSABLE_CONTENT -> new IOException(detail, new MalformedContentException(detail));
             default -> new IOException(detail);
         };
     }

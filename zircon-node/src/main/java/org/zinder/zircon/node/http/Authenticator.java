@@ -41,7 +41,9 @@ final class Authenticator {
     record SessionResponse(
             String token, String revocationToken, @Nullable String link) {}
 
-    record SignOutRequest(@Nullable String revocationToken) {}
+    /** {@code retainedCode} stays valid, for a browser that delivers an earlier sign-out just before it signs in again. */
+    record SignOutRequest(
+            @Nullable String revocationToken, @Nullable String retainedCode) {}
 
     /** {@code revocationToken} can only end the session, so a signed-out browser may keep it until the node answers. */
     private record Session(String revocationToken) {}
@@ -116,14 +118,15 @@ final class Authenticator {
 
     /** Ends the session that the request's {@link SignOutRequest} names, and returns whether it existed. */
     boolean revokeSession(Exchange exchange) throws IOException {
-        String revocationToken = exchange.readJson(SignOutRequest.class).revocationToken();
+        SignOutRequest request = exchange.readJson(SignOutRequest.class);
+        String revocationToken = request.revocationToken();
         List<String> tokens = sessions.removeMatchingTokens(session -> revocationToken != null
                 && MessageDigest.isEqual(session.revocationToken().getBytes(UTF_8), revocationToken.getBytes(UTF_8)));
         if (tokens.isEmpty()) {
             return false;
         }
         exchanges.abortExchanges(tokens::contains, exchange);
-        codes.clear();
+        codes.retainToken(request.retainedCode());
         return true;
     }
 

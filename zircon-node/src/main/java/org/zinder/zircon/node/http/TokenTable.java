@@ -90,6 +90,11 @@ final class TokenTable<V> {
         return entries.size();
     }
 
+    /** Removes all tokens but {@code token}. */
+    synchronized void retainToken(@Nullable String token) {
+        entries.keySet().removeIf(other -> !other.equals(token));
+    }
+
     synchronized void clear() {
         entries.clear();
     }

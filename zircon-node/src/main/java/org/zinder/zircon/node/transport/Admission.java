@@ -7,6 +7,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.zinder.zircon.core.model.Addressee;
@@ -15,8 +16,8 @@ import org.zinder.zircon.core.model.NodeId;
 
 /**
  * Proves in a dialer's first datagram that it holds an invite. The destination id of its Initial packets is the
- * acceptor's id followed by a MAC of that id and the {@link Addressee} under the network's admission secret.
- * Other datagrams never reach the QUIC codec.
+ * acceptor's id followed by a MAC of that id under the network's admission secret. Other datagrams never reach the QUIC
+ * codec. The id itself encodes the {@link Addressee}, in bits that release 0.2.0 takes for random ones.
  */
 final class Admission {
     private static final String MAC_ALGORITHM = "HmacSHA256";
@@ -25,6 +26,14 @@ final class Admission {
     private static final int PACKET_TYPE_MASK = 0xb0;
     private static final int INITIAL_PACKET_TYPE = 0x80;
     private static final int MAX_REMEMBERED_IDS = 2048;
+
+    /** These 13 bits of an id are a MAC of its random bits exactly if the dial is not for any member. */
+    private static final long ADDRESSED_MARKER_MASK = 0x1fffL << 24;
+
+    /** In such an id, these 16 bits are a MAC of the random bits and the addressee. */
+    private static final long ADDRESSEE_TAG_MASK = 0xffffL << 8;
+
+    private static final long RANDOM_BITS_MASK = Long.MAX_VALUE & ~(ADDRESSED_MARKER_MASK | ADDRESSEE_TAG_MASK);
 
     private final Mac mac;
     private final List<Addressee> ownAddressees;
@@ -40,9 +49,17 @@ final class Admission {
         }
     }
 
-    byte[] createInitialId(long acceptorId, Addressee addressee) {
-        mac.update(ConnectionIds.encode(acceptorId).array());
-        byte[] digest = mac.doFinal(encodeAddressee(addressee));
+    long createDialerId(Addressee addressee, RandomGenerator random) {
+        long id = ConnectionIds.createDialerId(random);
+        if (addressee.equals(Addressee.ANY_MEMBER)) {
+            return isAddressed(id) ? id ^ ADDRESSED_MARKER_MASK : id;
+        }
+        return insertMacBits(
+                insertMacBits(id, ADDRESSED_MARKER_MASK, Addressee.ANY_MEMBER), ADDRESSEE_TAG_MASK, addressee);
+    }
+
+    byte[] createInitialId(long acceptorId) {
+        byte[] digest = mac.doFinal(ConnectionIds.encode(acceptorId).array());
         return ByteBuffer.allocate(INITIAL_ID_BYTES)
                 .putLong(acceptorId)
                 .put(digest, 0, INITIAL_ID_BYTES - ConnectionIds.LENGTH_BYTES)
@@ -61,8 +78,23 @@ final class Admission {
     }
 
     private boolean isOwnInitialId(byte[] initialId, long acceptorId) {
-        return ownAddressees.stream()
-                .anyMatch(addressee -> MessageDigest.isEqual(createInitialId(acceptorId, addressee), initialId));
+        return MessageDigest.isEqual(createInitialId(acceptorId), initialId)
+                && (!isAddressed(acceptorId)
+                        || ownAddressees.stream()
+                                .anyMatch(addressee ->
+                                        insertMacBits(acceptorId, ADDRESSEE_TAG_MASK, addressee) == acceptorId));
+    }
+
+    private boolean isAddressed(long id) {
+        return insertMacBits(id, ADDRESSED_MARKER_MASK, Addressee.ANY_MEMBER) == id;
+    }
+
+    /** Replaces the {@code mask} bits of {@code id}. The leading byte separates this MAC from that of an Initial's id. */
+    private long insertMacBits(long id, long mask, Addressee addressee) {
+        mac.update((byte) 0);
+        mac.update(ConnectionIds.encode(id & RANDOM_BITS_MASK).array());
+        return (id & ~mask)
+                | (ByteBuffer.wrap(mac.doFinal(encodeAddressee(addressee))).getLong() & mask);
     }
 
     /** The length tells the kinds apart. */

@@ -50,7 +50,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private final DatagramPacer pacer;
     private final LinkContext linkContext;
     private final DatagramRouter router;
-    private final Connector connector;
+    private final SocketConnector connector;
     private long sweepCount;
 
     private QuicTransport(Channel socket, Credentials credentials, TransportOptions options) {
@@ -161,10 +161,9 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
     @Override
     public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback) {
-        startDial(
-                connector.createDialerId(),
+        connector.dial(
+                admission.createDialerId(addressee, random),
                 address,
-                addressee,
                 QuicLink.createOpener(linkContext, connector, callback));
     }
 
@@ -243,12 +242,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
         }
     }
 
-    private void startDial(long id, InetSocketAddress address, Addressee addressee, HandshakeListener listener) {
-        ConnectionHandler handler = new ConnectionHandler(linkContext, id, address, listener);
-        resolve(address, resolved -> connect(handler, resolved, addressee));
-    }
-
-    private void connect(ConnectionHandler handler, InetSocketAddress address, Addressee addressee) {
+    private void connect(ConnectionHandler handler, InetSocketAddress address) {
         Connection connection = handler.connection;
         if (connection.isClosed() || address.isUnresolved() || !socket.isOpen() || !connections.canDial()) {
             connection.close("the address is unresolved, the socket is closed or MAX_OUTBOUND_LINKS is reached");
@@ -259,7 +253,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 .remoteAddress(address)
                 .localConnectionAddress(new QuicConnectionAddress(ConnectionIds.encode(connection.getId())))
                 .remoteConnectionAddress(new QuicConnectionAddress(
-                        admission.createInitialId(ConnectionIds.getPeerId(connection.getId()), addressee)))
+                        admission.createInitialId(ConnectionIds.getPeerId(connection.getId()))))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
                 .streamHandler(StreamReader.INITIALIZER)
                 .handler(new ChannelInitializer<QuicChannel>() {
@@ -305,12 +299,13 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
         @Override
         public long createDialerId() {
-            return ConnectionIds.createDialerId(random);
+            return admission.createDialerId(Addressee.ANY_MEMBER, random);
         }
 
         @Override
         public void dial(long id, InetSocketAddress address, HandshakeListener listener) {
-            startDial(id, address, Addressee.ANY_MEMBER, listener);
+            ConnectionHandler handler = new ConnectionHandler(linkContext, id, address, listener);
+            resolve(address, resolved -> connect(handler, resolved));
         }
 
         @Override

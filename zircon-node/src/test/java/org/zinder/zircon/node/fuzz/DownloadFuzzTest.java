@@ -88,6 +88,9 @@ class DownloadFuzzTest implements FuzzTarget {
                 return listable;
             } catch (MalformedContentException | IOException refusal) {
                 // The client parses a packed directory itself, and the node parses a collection.
+                assertThat(refusal instanceof IOException ? refusal.getCause() : refusal)
+                        .as(refusal.toString())
+                        .isInstanceOf(MalformedContentException.class);
                 assertThat(listable).isFalse();
                 assertThat(parent).isEmptyDirectory();
                 return false;

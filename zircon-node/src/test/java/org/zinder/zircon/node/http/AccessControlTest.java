@@ -132,6 +132,22 @@ class AccessControlTest {
         }
     }
 
+    @Test
+    void lateSignOutKeepsOnlyTheCodeThatTheBrowserIsAboutToRedeem() throws Exception {
+        var session = parseJson(server.postJson("", "/v1/sessions", Map.of("code", createSignInCode(Map.of()))));
+        String unusedCode = createSignInCode(Map.of());
+        String newCode = createSignInCode(Map.of());
+
+        server.postJson(
+                "",
+                "/v1/sign-outs",
+                Map.of("revocationToken", session.get("revocationToken").asString(), "retainedCode", newCode));
+
+        assertProblem(server.postJson("", "/v1/sessions", Map.of("code", unusedCode)), 403);
+        assertThat(server.postJson("", "/v1/sessions", Map.of("code", newCode)).statusCode())
+                .isEqualTo(201);
+    }
+
     @ParameterizedTest
     @Timeout(120)
     @ValueSource(booleans = {false, true})

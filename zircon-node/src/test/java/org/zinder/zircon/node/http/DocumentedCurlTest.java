@@ -20,7 +20,8 @@ class DocumentedCurlTest {
         byte[] content = TestServer.createBytes(100_000);
         try (TestServer server = new TestServer()) {
             String id = server.publishFile("film.mp4", content);
-            ProcessBuilder curl = new ProcessBuilder("sh", "-c", command.replace("/ID", "/" + id))
+            String argumentRecorder = "curl() { echo \"$@\" >arguments; command curl \"$@\"; }; ";
+            ProcessBuilder curl = new ProcessBuilder("bash", "-c", argumentRecorder + command.replace("/ID", "/" + id))
                     .directory(directory.toFile())
                     .redirectError(ProcessBuilder.Redirect.DISCARD);
             curl.environment().put("API", server.getOrigin());
@@ -31,6 +32,10 @@ class DocumentedCurlTest {
             assertThat(curl.start().waitFor()).isNotZero();
             server.network.setAvailable(true);
             assertThat(curl.start().waitFor()).isZero();
+            assertThat(directory.resolve("arguments"))
+                    .content()
+                    .contains("film.mp4")
+                    .doesNotContain(TestServer.API_TOKEN, id);
         }
         assertThat(directory.resolve("film.mp4")).hasBinaryContent(content);
     }

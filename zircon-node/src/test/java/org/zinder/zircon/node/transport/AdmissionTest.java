@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collections;
@@ -28,8 +29,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Addressee;
@@ -54,16 +58,14 @@ class AdmissionTest {
 
     @Test
     void initialIdMatchesTheFixture() {
-        assertThat(HexFormat.of()
-                        .formatHex(new Admission(new byte[32], ANY_MEMBER_ONLY)
-                                .createInitialId(ACCEPTOR_ID, Addressee.ANY_MEMBER)))
+        assertThat(HexFormat.of().formatHex(new Admission(new byte[32], ANY_MEMBER_ONLY).createInitialId(ACCEPTOR_ID)))
                 .isEqualTo("0102030405060700e469bf748d5e967dbada565d");
     }
 
     @Test
     void initialIsAdmittedOnceAndOnlyUnderTheNetworksSecret() {
         Admission admission = new Admission(new byte[32], ANY_MEMBER_ONLY);
-        ByteBuf initial = createInitial(1, admission.createInitialId(ACCEPTOR_ID, Addressee.ANY_MEMBER));
+        ByteBuf initial = createInitial(1, admission.createInitialId(ACCEPTOR_ID));
         assertThat(new Admission(new byte[] {1}, ANY_MEMBER_ONLY).isValidInitial(initial, ACCEPTOR_ID))
                 .isFalse();
         assertThat(admission.isValidInitial(initial.slice(0, 1199), ACCEPTOR_ID))
@@ -74,12 +76,42 @@ class AdmissionTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a dial for any member names neither its acceptor nor a time",
+            withExceptions = AssertionError.class)
+    void recordedInitialIsNotAdmittedByAnotherNodeOrAfterARestart() {
+        Admission admission = new Admission(new byte[32], ANY_MEMBER_ONLY);
+        ByteBuf initial = createInitial(1, admission.createInitialId(ACCEPTOR_ID));
+        admission.recordAdmission(ACCEPTOR_ID);
+
+        assertThat(new Admission(new byte[32], ANY_MEMBER_ONLY).isValidInitial(initial, ACCEPTOR_ID))
+                .isFalse();
+    }
+
+    @Test
+    void addressedDialHasTheMacThatThePreviousReleaseChecks() throws Exception {
+        Node dialer = network.startNode();
+        ByteBuffer datagram = ByteBuffer.allocate(2048);
+        try (DatagramChannel acceptor = DatagramChannel.open().bind(TestNetwork.ANY_PORT)) {
+            InetSocketAddress address = (InetSocketAddress) acceptor.getLocalAddress();
+            network.run(() -> dialer.transport().dial(address, new Addressee.WithId(new NodeId(1, 2)), _ -> {}));
+            acceptor.receive(datagram);
+        }
+
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec(dialer.credentials().getAdmissionSecret(), "HmacSHA256"));
+        mac.update(datagram.slice(ConnectionIds.LONG_HEADER_ID_OFFSET, 8));
+        assertThat(datagram.slice(ConnectionIds.LONG_HEADER_ID_OFFSET + 8, 12))
+                .isEqualTo(ByteBuffer.wrap(mac.doFinal(), 0, 12));
+    }
+
+    @Test
     void hostWithoutInviteGetsNoReply() throws Exception {
         Set<InetSocketAddress> recipients = Collections.synchronizedSet(new HashSet<>());
         Node acceptor = network.startNode(createRecipientRecorder(recipients));
         InetSocketAddress address = acceptor.transport().getLocalAddress();
         byte[] validId = new Admission(acceptor.credentials().getAdmissionSecret(), ANY_MEMBER_ONLY)
-                .createInitialId(ACCEPTOR_ID, Addressee.ANY_MEMBER);
+                .createInitialId(ACCEPTOR_ID);
         Random random = new Random(1);
         try (DatagramSocket stranger = new DatagramSocket(TestNetwork.ANY_PORT);
                 TestNetwork otherNetwork = new TestNetwork()) {

@@ -20,7 +20,7 @@ class DatagramFuzzTest implements FuzzTarget {
     private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
 
     private final Admission admission = new Admission(new byte[32], List.of(Addressee.ANY_MEMBER));
-    private final byte[] initialId = admission.createInitialId(ACCEPTOR_ID, Addressee.ANY_MEMBER);
+    private final byte[] initialId = admission.createInitialId(ACCEPTOR_ID);
 
     @Override
     public List<byte[]> createSeeds() {

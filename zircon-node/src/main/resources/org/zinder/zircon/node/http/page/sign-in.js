@@ -7,8 +7,12 @@ import { discardSession, getSession, storeSession } from "./session-store.js";
 const PENDING_SIGN_OUT_KEY = "zircon-pending-sign-out";
 const RETRY_INTERVAL_MILLIS = 2000;
 
+/** The code that this page is about to redeem. It is newer than a pending sign-out, which must not end it. */
+let retainedCode = new URLSearchParams(location.hash.slice(1)).get("code");
+
 /** Exchanges a one-time code for a session, and returns the link that `zircon open` attached to the code. */
 export function signIn(code) {
+  retainedCode = code;
   // Without the lock, two tabs that sign in together would get two sessions, and the browser would forget one.
   return navigator.locks.request("sign-in", async () => {
     await sendPendingSignOut();
@@ -19,6 +23,7 @@ export function signIn(code) {
 }
 
 export function signOut() {
+  retainedCode = null;
   const session = getSession();
   if (session) localStorage.setItem(PENDING_SIGN_OUT_KEY, session.revocationToken);
   discardSession();
@@ -35,6 +40,6 @@ export async function deliverSignOuts() {
 async function sendPendingSignOut() {
   const revocationToken = localStorage.getItem(PENDING_SIGN_OUT_KEY);
   if (revocationToken === null) return;
-  await request("/v1/sign-outs", { method: "POST", json: { revocationToken }, keepalive: true });
+  await request("/v1/sign-outs", { method: "POST", json: { revocationToken, retainedCode }, keepalive: true });
   if (localStorage.getItem(PENDING_SIGN_OUT_KEY) === revocationToken) localStorage.removeItem(PENDING_SIGN_OUT_KEY);
 }
