@@ -2,6 +2,7 @@ package org.zinder.zircon.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,24 @@ public final class DataDirectoryOption {
     /** A client of the running node. Fails the command if the node has stopped reading for good, so that no script retries. */
     ZirconClient connectToUsableNode() throws IOException {
         ZirconClient client = new ZirconClient(requireEndpoint());
-        for (StatusReport.Problem problem : client.getStatus().problems()) {
+        for (StatusReport.Problem problem : listProblems(client)) {
             if (PERMANENT_PROBLEM_CODES.contains(problem.code())) {
                 throw new CommandException(ExitCode.FAILURE, getPath() + ": " + problem.message());
             }
         }
         return client;
+    }
+
+    /**
+     * Empty if the status is unavailable. Its timeout is shorter than that of a transfer, which waits for a paused node
+     * and reports its own failure.
+     */
+    private static List<StatusReport.Problem> listProblems(ZirconClient client) {
+        try {
+            return client.getStatus().problems();
+        } catch (IOException _) {
+            return List.of();
+        }
     }
 
     /** Like {@link #findEndpoint}, but fails the command if no node runs. */
