@@ -23,6 +23,7 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.QuorumNotice;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Chunk;
@@ -32,6 +33,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.ring.Ring;
 import org.zinder.zircon.core.ring.SeedList;
@@ -66,6 +68,7 @@ public final class ProtocolNode {
     private final DecoyScheduler decoys;
     private final BulletinGossip bulletins;
     private SizeHistory savedSizeHistory;
+    private int savedRosterRevision;
 
     public ProtocolNode(Host host, NodeSettings settings) {
         this.host = host;
@@ -82,8 +85,17 @@ public final class ProtocolNode {
         this.router = new Router(host, peers, this::getNetworkSize, settings, wiring, counters);
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
         this.seeds = new SeedList(settings);
-        this.ring = new Ring(host, peers, dialer, router, seeds, savedSizeHistory, wiring);
-        this.storage = new Storage(host, settings, ring, peers, dialer, router::routeFromExit, counters);
+        this.ring = new Ring(host, peers, dialer, router, seeds, settings.replicaCount(), initialState, wiring);
+        this.storage = new Storage(
+                host,
+                settings,
+                ring,
+                peers,
+                dialer,
+                router::routeFromExit,
+                initialState.evidence().custody(),
+                () -> saveAlarm.runWithin(SAVE_DELAY),
+                counters);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring, counters);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
         this.decoys = new DecoyScheduler(host, client);
@@ -179,6 +191,7 @@ public final class ProtocolNode {
 
     private void saveState(Runnable onDurable) {
         savedSizeHistory = ring.getSizeHistory();
+        savedRosterRevision = ring.getRosterRevision();
         host.stateStore()
                 .save(
                         new StateStore.SavedState(
@@ -189,13 +202,15 @@ public final class ProtocolNode {
                                 savedSizeHistory,
                                 bulletins.findEncodedBulletin(),
                                 ring.getPendingSeed(),
-                                tunnels.isConfinedVolunteer()),
+                                tunnels.isConfinedVolunteer(),
+                                new SavedEvidence(ring.getSavedRoster(), storage.getSavedCustody())),
                         onDurable);
         saveAlarm.runWithin(SAVE_INTERVAL);
     }
 
     private void applyBulletin(Bulletin bulletin) {
         seeds.replaceSeeds(bulletin.seeds(), bulletin);
+        ring.startRosterEpoch(bulletin);
         ring.startSizeEpoch(bulletin.statedSize());
         saveAlarm.runWithin(0);
     }
@@ -219,7 +234,7 @@ public final class ProtocolNode {
     private void onRingChanged() {
         storage.onRingChanged();
         tunnels.onRingChanged(ring.getNeighbors().size(), ring.getSizeHistory().peak());
-        if (ring.getSizeHistory().exceeds(savedSizeHistory)) {
+        if (ring.getSizeHistory().exceeds(savedSizeHistory) || ring.getRosterRevision() != savedRosterRevision) {
             saveAlarm.runWithin(SAVE_DELAY);
         }
     }
@@ -240,6 +255,7 @@ public final class ProtocolNode {
                 case Message.TunnelFrame frame -> tunnels.handleFrame(peer, frame);
                 case Message.Request(int requestId, Query query) -> handleRequest(peer, requestId, query);
                 case ContactNotice _ -> ring.onContactNotice(peer);
+                case QuorumNotice _ -> ring.onQuorumNotice(peer);
                 case Message.TunnelCancel cancel -> tunnels.handleCancel(peer, cancel);
                 case Message.TunnelClose close -> tunnels.handleClose(peer, close);
                 case BulletinMessage bulletinMessage -> bulletins.handleMessage(peer, bulletinMessage);

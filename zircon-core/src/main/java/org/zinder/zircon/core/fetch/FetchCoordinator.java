@@ -120,9 +120,15 @@ public final class FetchCoordinator {
         return !known
                 && holders.isEmpty()
                 && replicaSetVisible
-                && 2 * denying.intersect(voters).size() > voters.size()
+                && hasDenyingMajority()
                 && hasEnoughAnswers()
                 && views.canCoordinate(key.getLocation());
+    }
+
+    /** Each unreachable member of the replica set is silent, and the node that replaces it among the voters has no vote. */
+    private boolean hasDenyingMajority() {
+        int substituteCount = views.countUnreachableReplicas(key.getLocation(), allowedColors);
+        return 2 * (denying.intersect(voters).size() - substituteCount) > voters.size();
     }
 
     /**
@@ -199,7 +205,13 @@ public final class FetchCoordinator {
         if (!finished) {
             finished = true;
             hedgeAlarm.cancel();
-            callback.accept(answer);
+            if (answer instanceof FetchResult.NotFound) {
+                views.confirmQuorum(
+                        !polled.without(answered).without(awaitedProbes).isEmpty(),
+                        hasQuorum -> callback.accept(hasQuorum ? answer : FetchResult.RETRY_LATER));
+            } else {
+                callback.accept(answer);
+            }
         }
     }
 }

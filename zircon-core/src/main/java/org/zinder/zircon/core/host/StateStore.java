@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 
@@ -48,7 +49,8 @@ public interface StateStore {
             SizeHistory sizeHistory,
             @Nullable Opaque bulletin,
             @Nullable InetSocketAddress pendingSeed,
-            boolean confined) {
+            boolean confined,
+            SavedEvidence evidence) {
         public SavedState(
                 Color color,
                 @Nullable Seed entrySeed,
@@ -56,7 +58,16 @@ public interface StateStore {
                 List<Contact> knownPeers,
                 SizeHistory sizeHistory,
                 @Nullable Opaque bulletin) {
-            this(color, entrySeed, guards, knownPeers, sizeHistory, bulletin, null, false);
+            this(
+                    color,
+                    entrySeed,
+                    guards,
+                    knownPeers,
+                    sizeHistory,
+                    bulletin,
+                    null,
+                    false,
+                    SavedEvidence.createInitial(sizeHistory));
         }
 
         /** Whether a reader has selected her color. */

@@ -70,7 +70,7 @@ public final class InsertAdmission {
                 / Math.max(1, host.transport().getUplinkBytesPerSecond());
         return waitingInserts.size() < MAX_WAITING_INSERTS
                 && backlogSeconds <= MAX_BACKLOG_SECONDS
-                && views.canCoordinate(key.getLocation());
+                && views.canAcknowledge(key.getLocation());
     }
 
     /** The caller has checked {@link #canAdmit} and the stamp. Calls back exactly once. */
@@ -89,13 +89,16 @@ public final class InsertAdmission {
         counters.increment(Counters.Event.COORDINATED_INSERTS);
         openInsertCount++;
         boolean settled = views.isSettled();
-        new InsertCoordinator(host.scheduler(), client, views.getView(), stampedChunk, answer -> {
+        new InsertCoordinator(host.scheduler(), client, views.getView(), stampedChunk, (answer, hasSilentRecipient) -> {
                     openInsertCount--;
                     // The node may have been cut off meanwhile, and an unsettled view may lack the nodes that have
                     // space.
-                    boolean valid = views.canCoordinate(stampedChunk.getKey().getLocation())
-                            && (settled || !(answer instanceof Answer.NetworkFull));
-                    callback.accept(valid ? answer : FetchResult.RETRY_LATER);
+                    views.confirmQuorum(hasSilentRecipient, hasQuorum -> {
+                        boolean valid = hasQuorum
+                                && views.canAcknowledge(stampedChunk.getKey().getLocation())
+                                && (settled || !(answer instanceof Answer.NetworkFull));
+                        callback.accept(valid ? answer : FetchResult.RETRY_LATER);
+                    });
                     startWaitingInserts();
                 })
                 .start();

@@ -1,7 +1,6 @@
 package org.zinder.zircon.core.insert;
 
 import java.time.Duration;
-import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.Answer;
@@ -29,7 +28,7 @@ final class InsertCoordinator {
     private final NeighborView view;
     private final Placement placement;
     private final StorageQuery.Store query;
-    private final Consumer<Answer> callback;
+    private final Listener listener;
     private final Alarm alarm;
     private final long startedAtNanos;
     private NodeSet asked = NodeSet.EMPTY;
@@ -39,19 +38,23 @@ final class InsertCoordinator {
     private NodeSet full = NodeSet.EMPTY;
     private boolean finished;
 
-    /** {@code callback} receives the {@link Answer.ReplicaCount} of the confirmed copies, or {@link Answer.NetworkFull}. */
+    interface Listener {
+        /** {@code answer} is the {@link Answer.ReplicaCount} of the confirmed copies, or {@link Answer.NetworkFull}. */
+        void onFinished(Answer answer, boolean hasSilentRecipient);
+    }
+
     InsertCoordinator(
             Scheduler scheduler,
             NeighborClient client,
             NeighborView view,
             StampedChunk stampedChunk,
-            Consumer<Answer> callback) {
+            Listener listener) {
         this.scheduler = scheduler;
         this.client = client;
         this.view = view;
         this.placement = view.getPlacement(stampedChunk.getKey().getLocation());
         this.query = new StorageQuery.Store(stampedChunk);
-        this.callback = callback;
+        this.listener = listener;
         this.alarm = new Alarm(scheduler, this::onAlarm);
         this.startedAtNanos = scheduler.getNanoTime();
     }
@@ -112,7 +115,9 @@ final class InsertCoordinator {
     private void finish() {
         finished = true;
         alarm.cancel();
-        callback.accept(isShortOfSpace() ? new Answer.NetworkFull() : view.countReplicas(confirmed));
+        listener.onFinished(
+                isShortOfSpace() ? new Answer.NetworkFull() : view.countReplicas(confirmed),
+                !asked.without(confirmed).without(full).isEmpty());
     }
 
     /** An insert that cannot succeed stores no further copy, since that would only use up the last space. */

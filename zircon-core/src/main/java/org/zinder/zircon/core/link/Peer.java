@@ -20,6 +20,7 @@ import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.message.PeerStatus.Reachability;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.QuorumNotice;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
@@ -52,6 +53,9 @@ public final class Peer implements Neighbor, Link.Listener {
     private @Nullable PeerStatus sentStatus;
     private @Nullable ContactNotice contactNotice;
     private @Nullable ContactNotice sentContactNotice;
+    private @Nullable QuorumNotice quorumNotice;
+    private @Nullable QuorumNotice sentQuorumNotice;
+    private boolean initialQuorumNotice;
     private @Nullable Map<Integer, PendingRequest> pendingRequests;
     private int nextRequestId;
     private int routingHoldCount;
@@ -139,6 +143,28 @@ public final class Peer implements Neighbor, Link.Listener {
                 && !current.equals(sentContactNotice)
                 && send(current, TrafficClass.CONTROL)) {
             sentContactNotice = current;
+        }
+    }
+
+    public @Nullable QuorumNotice getQuorumNotice() {
+        return quorumNotice;
+    }
+
+    /** Whether {@link #getQuorumNotice} is the first that this link has carried. */
+    public boolean hasInitialQuorumNotice() {
+        return initialQuorumNotice;
+    }
+
+    public void sendQuorumNoticeIfChanged(QuorumNotice current) {
+        if (!current.equals(sentQuorumNotice)) {
+            sendQuorumNotice(current);
+        }
+    }
+
+    /** Sends nothing to a peer without a ring position. */
+    public void sendQuorumNotice(QuorumNotice current) {
+        if (isOnRing() && send(current, TrafficClass.CONTROL)) {
+            sentQuorumNotice = current;
         }
     }
 
@@ -297,6 +323,11 @@ public final class Peer implements Neighbor, Link.Listener {
                         && member.role() != Role.READER
                         && !table.isOutsideOwnColor(member);
                 table.handleStatus(this, received, first);
+            }
+            case QuorumNotice received -> {
+                initialQuorumNotice = quorumNotice == null;
+                quorumNotice = received;
+                table.handleMessage(this, received);
             }
             case ContactNotice received -> {
                 contactNotice = received;

@@ -15,6 +15,7 @@ public sealed interface Message
                 PeerStatus,
                 RenewalMessage,
                 ContactNotice,
+                QuorumNotice,
                 StorageNotice {
 
     Unknown UNKNOWN = new Unknown();

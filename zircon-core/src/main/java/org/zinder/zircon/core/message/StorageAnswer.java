@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.message;
 
 import java.util.List;
+import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.Opaque;
@@ -21,6 +22,18 @@ public sealed interface StorageAnswer extends Answer {
     /** The size and the limit of the sender's store. */
     record Space(long usedBytes, long capacityBytes) implements StorageAnswer {}
 
+    /**
+     * The arcs of which the sender has custody.
+     *
+     * @param currentArcs those of {@code heldArcs} in which its custody is uninterrupted
+     * @param recentArcs those of {@code heldArcs} in which the network has not gone on without the sender
+     * @param locations the saved keys in the requested arcs that fewer than two of the compared nodes hold
+     */
+    record Custody(List<Arc> currentArcs, List<Arc> recentArcs, List<Arc> heldArcs, List<Long> locations)
+            implements StorageAnswer {
+        public static final int MAX_LOCATION_COUNT = 3000;
+    }
+
     /** What one node knows of one key. */
     enum KeyState implements StorageAnswer {
         /** It has a durable copy and does not intend to evict it. */
@@ -29,7 +42,7 @@ public sealed interface StorageAnswer extends Answer {
         SURPLUS,
         /** It has a copy but is not in the key's neighborhood, so the copy is no replica. */
         DISTANT,
-        /** It has no copy, but a neighbor listed the key. */
+        /** It has no copy, but a neighbor or a predecessor listed the key. */
         LISTED,
         /** It is synced for the key's location, and neither has nor lists the key. */
         DENIED,

@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.message;
 
+import java.util.List;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
@@ -45,6 +46,17 @@ public sealed interface StorageQuery extends Query {
 
     /** Asks for the nodes whose extents overlap {@code arc}. The answer is {@link Answer.Contacts}. */
     record ListNodes(Arc arc) implements StorageQuery {}
+
+    /**
+     * Asks for the receiver's custody. The answer is a {@link StorageAnswer.Custody}.
+     *
+     * @param arcs the arcs of which the sender needs custody
+     * @param comparedLocations the locations of the nodes whose keys the sender has just compared
+     */
+    record GetCustody(List<Arc> arcs, List<Long> comparedLocations) implements StorageQuery {
+        public static final int MAX_ARC_COUNT = 64;
+        public static final int MAX_LOCATION_COUNT = 1024;
+    }
 
     /** The answer is a {@link StorageAnswer.Space}. */
     record GetSpace() implements StorageQuery {}

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /** An immutable set of locations that consists of arcs. */
 public final class ArcSet {
@@ -25,6 +26,25 @@ public final class ArcSet {
         return arc.isWholeRing()
                 ? WHOLE_RING
                 : fromPredicate(new long[] {arc.start(), arc.getEnd() + 1}, arc::contains);
+    }
+
+    /** The union of {@code arcs}. */
+    public static ArcSet of(List<Arc> arcs) {
+        return arcs.stream().map(ArcSet::of).reduce(EMPTY, ArcSet::union);
+    }
+
+    /** The locations that at least {@code minCount} of {@code sets} contain. */
+    public static ArcSet findCoveredArcs(List<ArcSet> sets, int minCount) {
+        long[] breakpoints = LongStream.concat(
+                        LongStream.of(0), sets.stream().flatMapToLong(set -> Arrays.stream(set.boundaries)))
+                .toArray();
+        return fromPredicate(
+                breakpoints,
+                location -> sets.stream()
+                                .filter(set -> set.contains(location))
+                                .limit(minCount)
+                                .count()
+                        == minCount);
     }
 
     /**
@@ -73,6 +93,26 @@ public final class ArcSet {
         long[] breakpoints = Arrays.copyOf(boundaries, boundaries.length + other.boundaries.length + 1);
         System.arraycopy(other.boundaries, 0, breakpoints, boundaries.length, other.boundaries.length);
         return fromPredicate(breakpoints, location -> contains(location) && other.contains(location));
+    }
+
+    public ArcSet union(ArcSet other) {
+        return getComplement().without(other).getComplement();
+    }
+
+    public ArcSet without(ArcSet other) {
+        return intersect(other.getComplement());
+    }
+
+    /** The smallest extent around {@code center} that contains this set. */
+    public Extent getEnclosingExtent(long center) {
+        if (contains(center + Long.MIN_VALUE)) {
+            return Extent.WHOLE_RING;
+        }
+        Extent extent = Extent.NONE;
+        for (Arc arc : listArcs()) {
+            extent = extent.union(new Extent(Math.max(0, center - arc.start()), Math.max(0, arc.getEnd() - center)));
+        }
+        return extent;
     }
 
     /** The maximal arcs, in clockwise order. */

@@ -167,9 +167,7 @@ public final class NamePublisher {
                 long rank = (claimCount << Series.RANDOM_RANK_BITS) | random.nextLong(1L << Series.RANDOM_RANK_BITS);
                 NameRecord record = new NameRecord(edition, rank);
                 ClaimId claim = new ClaimId(edition.number(), version);
-                if (version == SignedChunk.NO_VERSION) {
-                    saveClaim(record);
-                } else if (claim.equals(observedClaim)) {
+                if (version == SignedChunk.NO_VERSION || claim.equals(observedClaim)) {
                     requireNoEdition(edition.number(), () -> saveClaim(record));
                 } else {
                     // A claim that is new since the last attempt probably belongs to a publisher that is still running.

@@ -15,7 +15,7 @@ public final class ExtentRule {
     public static final int MAX_EXTENT_GAPS = 256;
 
     /** Stored keys stay in the extent a little farther, since the estimate of a gap varies. */
-    private static final int MAX_STORED_EXTENT_GAPS = 384;
+    static final int MAX_STORED_EXTENT_GAPS = 384;
 
     /** A ring that lacks a node's true neighbors holds distant peers instead, which must not widen its extent. */
     private static final int MAX_RING_EXTENT_GAPS = 96;

@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.placement;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.StorageRange;
 
@@ -102,6 +104,10 @@ public final class NeighborView {
         return getAllNodes().filter(index -> colors.contains(nodes.get(index).color()));
     }
 
+    public List<Long> listLocations(NodeSet selected) {
+        return selected.stream().mapToObj(index -> nodes.get(index).location()).toList();
+    }
+
     public NodeSet selectNodes(Predicate<Neighbor> predicate) {
         return getOtherNodes().filter(index -> predicate.test(getNeighbor(index)));
     }
@@ -165,6 +171,26 @@ public final class NeighborView {
     public Answer.ReplicaCount countReplicas(NodeSet holders) {
         int[] counts = Placement.countByColor(nodes, holders);
         return Answer.ReplicaCount.of(color -> counts[color.getIndex()]);
+    }
+
+    /** How many of {@code others}, which this view lacks, would be among the k/4 closest nodes of {@code color}. */
+    int countAmongClosest(List<Member> others, Color color, long location) {
+        long[] viewDistances = nodes.stream()
+                .filter(node -> node.color() == color)
+                .mapToLong(node -> Locations.getDistance(node.location(), location))
+                .toArray();
+        long[] otherDistances = others.stream()
+                .filter(member -> member.color() == color)
+                .mapToLong(member -> Locations.getDistance(member.getLocation(), location))
+                .sorted()
+                .toArray();
+        return (int) IntStream.range(0, otherDistances.length)
+                .filter(rank -> rank
+                                + Arrays.stream(viewDistances)
+                                        .filter(distance -> distance < otherDistances[rank])
+                                        .count()
+                        < limits.getQuota())
+                .count();
     }
 
     /** The k/2 closest nodes of each color in this view, whatever their ranges. */

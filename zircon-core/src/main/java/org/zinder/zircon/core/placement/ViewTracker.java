@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.Scheduler;
@@ -13,10 +14,12 @@ import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.Locations;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.StorageRange;
 import org.zinder.zircon.core.ring.RingView;
 import org.zinder.zircon.core.support.Alarm;
@@ -55,6 +58,8 @@ public final class ViewTracker {
     private List<Peer> ringNeighbors = List.of();
     private List<Peer> searchedRingNeighbors = List.of();
     private Extent requiredExtent = Extent.NONE;
+    private Extent retainedExtent = Extent.NONE;
+    private Extent advertisableExtent = Extent.NONE;
     private StoreState storeState = new StoreState(StorageRange.UNLIMITED_RADIUS, 0, true);
     private int networkSize = 1;
     private long nextUpdateNanos;
@@ -100,7 +105,54 @@ public final class ViewTracker {
 
     /** Whether this node is in the main part of the network, and so may deny keys, confirm inserts and evict. */
     public boolean isAuthoritative() {
-        return ring.isOnRing() && ring.isNetworkIntact() && getRemainingHoldNanos() == 0;
+        return isIntact() && getRemainingHoldNanos() == 0;
+    }
+
+    /** As {@link #isAuthoritative}, but also during the hold after a mass loss. */
+    public boolean isIntact() {
+        return ring.isOnRing() && ring.isNetworkIntact();
+    }
+
+    public RosterPhase getRosterPhase() {
+        return ring.getRosterPhase();
+    }
+
+    /** See {@link RingView#getAbsenceCount}. */
+    public int getAbsenceCount() {
+        return ring.getAbsenceCount();
+    }
+
+    /** See {@link RingView#confirmQuorum}. */
+    public void confirmQuorum(boolean hasSilentNode, Consumer<Boolean> callback) {
+        ring.confirmQuorum(hasSilentNode, callback);
+    }
+
+    /** The live nodes of {@code colors} that belong in the replica set of {@code location}, but have no link. */
+    public int countUnreachableReplicas(long location, ColorSet colors) {
+        List<Member> unreachable = ring.listUnreachableNodes();
+        return unreachable.isEmpty()
+                ? 0
+                : colors.toList().stream()
+                        .mapToInt(color -> view.countAmongClosest(unreachable, color, location))
+                        .sum();
+    }
+
+    /** Whether an insert would reach a majority of each color's live replica set, which every later denial needs too. */
+    public boolean canAcknowledge(long location) {
+        return canCoordinate(location)
+                && Color.ALL.stream()
+                        .allMatch(color ->
+                                2 * countUnreachableReplicas(location, ColorSet.of(color)) < limits.getQuota());
+    }
+
+    /** Keeps {@code extent} advertised, so that the nodes that have displaced this one there can find it. */
+    public void setRetainedExtent(Extent extent) {
+        if (!extent.equals(retainedExtent)) {
+            retainedExtent = extent;
+            if (!getAdvertisableExtent().equals(advertisableExtent)) {
+                scheduleUpdate();
+            }
+        }
     }
 
     /** Whether this node may count the copies of a key at {@code location}, or deny it. */
@@ -112,7 +164,7 @@ public final class ViewTracker {
     public boolean isSettled() {
         return ring.isSettled()
                 && ringNeighbors.equals(view.getRingNeighbors())
-                && getVerifiedExtent().contains(view.getOwnRange().extent());
+                && getVerifiedExtent().contains(view.getOwnRange().extent().intersect(requiredExtent));
     }
 
     /** Whether the advertised extent has stopped growing, so that a key outside it is not this node's concern. */
@@ -190,6 +242,13 @@ public final class ViewTracker {
         return new Extent(counterclockwiseSearch.getVerifiedDistance(), clockwiseSearch.getVerifiedDistance());
     }
 
+    private Extent getAdvertisableExtent() {
+        return ringNeighbors.isEmpty()
+                ? Extent.NONE
+                : requiredExtent.union(retainedExtent.limit(
+                        ExtentRule.getGapDistance(ExtentRule.MAX_STORED_EXTENT_GAPS, getNetworkSize())));
+    }
+
     private void updateView() {
         updateAlarm.cancel();
         nextUpdateNanos = scheduler.getNanoTime() + MIN_UPDATE_INTERVAL.toNanos();
@@ -202,8 +261,9 @@ public final class ViewTracker {
         requiredExtent = ringNeighbors.isEmpty()
                 ? Extent.NONE
                 : rule.getRequiredExtent(storeState.radius, storeState.storedRadius);
-        counterclockwiseSearch.setRequiredDistance(requiredExtent.counterclockwise());
-        clockwiseSearch.setRequiredDistance(requiredExtent.clockwise());
+        advertisableExtent = getAdvertisableExtent();
+        counterclockwiseSearch.setRequiredDistance(advertisableExtent.counterclockwise());
+        clockwiseSearch.setRequiredDistance(advertisableExtent.clockwise());
         view = createView(entries, rule);
         entries.forEach(this::advertiseRange);
         resumeSearches();
@@ -229,11 +289,11 @@ public final class ViewTracker {
         Extent ringExtent = rule.getRankExtent(RingView.NEIGHBORS_PER_COLOR_AND_SIDE);
         Extent extent = new Extent(counterclockwiseSearch.getLinkedDistance(), clockwiseSearch.getLinkedDistance())
                 .union(ringExtent)
-                .intersect(requiredExtent);
+                .intersect(advertisableExtent);
         List<Neighbor> neighbors = new ArrayList<>(entries.size());
         List<StorageNode> nodes = new ArrayList<>(entries.size() + 1);
         nodes.add(StorageNode.of(self, new StorageRange(extent, storeState.radius, storeState.hasCapacity)));
-        Arc requiredArc = requiredExtent.toArc(self.getLocation());
+        Arc requiredArc = advertisableExtent.toArc(self.getLocation());
         long maxExtent = ExtentRule.getGapDistance(MAX_PLAUSIBLE_EXTENT_GAPS, getNetworkSize());
         for (RangeTable.Entry entry : entries) {
             StorageNode node = entry.node;
@@ -250,7 +310,13 @@ public final class ViewTracker {
                 nodes.add(node);
             }
         }
-        return new NeighborView(self, neighbors, nodes, ringNeighbors, extent.union(ringExtent.scale(2)), limits);
+        return new NeighborView(
+                self,
+                neighbors,
+                nodes,
+                ringNeighbors,
+                extent.intersect(requiredExtent).union(ringExtent.scale(2)),
+                limits);
     }
 
     private void advertiseRange(RangeTable.Entry entry) {

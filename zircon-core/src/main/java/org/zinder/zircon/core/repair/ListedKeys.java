@@ -1,11 +1,17 @@
 package org.zinder.zircon.core.repair;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.placement.NeighborView;
@@ -16,8 +22,11 @@ import org.zinder.zircon.core.placement.NodeSet;
  * fetch to a holder, and does not download the same lists again in the next reconciliation.
  */
 final class ListedKeys {
-    /** 7 MiB, and the keys of a mean store. A node abstains on the part of its range that did not fit. */
+    /** 7 MiB, and the keys of a mean store. Of further keys only the locations are kept. */
     private static final int MAX_KEY_COUNT = 131_072;
+
+    /** 18 MiB, and the keys of a 50 GB store. A node abstains on the part of its range that did not fit. */
+    private static final int MAX_LOCATION_COUNT = 12 * MAX_KEY_COUNT;
 
     private final NeighborView view;
     private final long origin;
@@ -29,6 +38,7 @@ final class ListedKeys {
 
     private final BitSet provenSavedIndexes = new BitSet(0);
     private boolean truncated;
+    private long[] locations = new long[0];
 
     ListedKeys(NeighborView view, long origin) {
         this.view = view;
@@ -37,13 +47,20 @@ final class ListedKeys {
 
     /** Keys are added clockwise from the origin. {@code holders} refers to this list's view. */
     void addKey(ChunkKey key, NodeSet holders, boolean provenSaved) {
-        if (keys.size() == MAX_KEY_COUNT) {
+        int index = holderSets.size();
+        if (index == MAX_LOCATION_COUNT || distinctHolderSets.size() == MAX_KEY_COUNT) {
             truncated = true;
             return;
         }
         holderSets.add(distinctHolderSets.computeIfAbsent(holders, _ -> holders));
-        provenSavedIndexes.set(keys.size(), provenSaved);
-        keys.add(key);
+        provenSavedIndexes.set(index, provenSaved);
+        if (index == locations.length) {
+            locations = Arrays.copyOf(locations, Math.min(MAX_LOCATION_COUNT, 2 * index + 16));
+        }
+        locations[index] = key.getLocation();
+        if (index < MAX_KEY_COUNT) {
+            keys.add(key);
+        }
     }
 
     /** Whether two nodes have listed {@code key} at once, now or earlier. */
@@ -76,9 +93,26 @@ final class ListedKeys {
         return findIndex(location) >= 0;
     }
 
+    /** Whether at least two nodes listed the key at {@code location}. */
+    boolean isCorroborated(long location) {
+        int index = findIndex(location);
+        return index >= 0 && holderSets.get(index).size() > 1;
+    }
+
+    /** The locations of the keys in {@code arcs} that are proven saved, and whose holders' locations satisfy the filter. */
+    LongStream streamSavedLocations(ArcSet arcs, Predicate<List<Long>> holderFilter) {
+        Map<NodeSet, Boolean> resultsByHolders = new HashMap<>();
+        Function<NodeSet, Boolean> testHolders = holders -> holderFilter.test(view.listLocations(holders));
+        return arcs.listArcs().stream()
+                .flatMapToInt(this::listIndexes)
+                .filter(index -> provenSavedIndexes.get(index)
+                        && resultsByHolders.computeIfAbsent(holderSets.get(index), testHolders))
+                .mapToLong(index -> locations[index]);
+    }
+
     /** Whether keys at {@code location} were dropped for lack of space. */
     boolean isTruncatedAt(long location) {
-        return truncated && !isBefore(location, keys.getLast().getLocation());
+        return truncated && !isBefore(location, locations[holderSets.size() - 1]);
     }
 
     /** The nodes of {@code currentView} that listed the key at {@code location}. */
@@ -96,31 +130,30 @@ final class ListedKeys {
 
     /** The keys in {@code arc}, clockwise, that at least two nodes listed. One liar cannot have invented them. */
     List<ChunkKey> listCorroboratedKeys(Arc arc) {
-        List<ChunkKey> corroborated = new ArrayList<>();
+        return listIndexes(arc)
+                .filter(index -> index < keys.size() && holderSets.get(index).size() > 1)
+                .mapToObj(keys::get)
+                .toList();
+    }
+
+    private IntStream listIndexes(Arc arc) {
         int firstIndex = findLowerBound(arc.start());
-        for (int step = 0; step < keys.size(); step++) {
-            int index = (firstIndex + step) % keys.size();
-            if (!arc.contains(keys.get(index).getLocation())) {
-                break;
-            }
-            if (holderSets.get(index).size() > 1) {
-                corroborated.add(keys.get(index));
-            }
-        }
-        return corroborated;
+        return IntStream.range(0, holderSets.size())
+                .map(step -> (firstIndex + step) % holderSets.size())
+                .takeWhile(index -> arc.contains(locations[index]));
     }
 
     private int findIndex(long location) {
         int index = findLowerBound(location);
-        return index < keys.size() && keys.get(index).getLocation() == location ? index : -1;
+        return index < holderSets.size() && locations[index] == location ? index : -1;
     }
 
     private int findLowerBound(long location) {
         int low = 0;
-        int high = keys.size();
+        int high = holderSets.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (isBefore(keys.get(middle).getLocation(), location)) {
+            if (isBefore(locations[middle], location)) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.zinder.zircon.core.message.StorageAnswer.Comparison;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.placement.NeighborView;
@@ -46,6 +47,7 @@ final class Reconciliation {
     private final Deque<ArcSplitter.Step> steps = new ArrayDeque<>();
     private final long[] chargedNanos;
     private final int[] soleKeyCounts;
+    private NodeSet askedNodes = NodeSet.EMPTY;
     private NodeSet failedNodes = NodeSet.EMPTY;
     private NodeSet exhaustedNodes = NodeSet.EMPTY;
 
@@ -60,9 +62,10 @@ final class Reconciliation {
         List<Arc> arcs = view.getReplicaArcs().listArcs();
         this.plan = new RepairPlan(view, arcs.isEmpty() ? 0 : arcs.getFirst().start(), context.policy(), excludedNodes);
         for (Arc arc : arcs) {
-            List<NodeSet> groups = selectPossibleHolders(view, arc).without(excludedNodes).stream()
-                    .mapToObj(NodeSet::of)
-                    .toList();
+            NodeSet possibleHolders = selectPossibleHolders(view, arc).without(excludedNodes);
+            askedNodes = askedNodes.with(possibleHolders);
+            List<NodeSet> groups =
+                    possibleHolders.stream().mapToObj(NodeSet::of).toList();
             steps.add(new ArcSplitter.Step(arc, groups, NodeSet.EMPTY, false));
         }
     }
@@ -85,10 +88,33 @@ final class Reconciliation {
         return failedNodes.isEmpty() && exhaustedNodes.isEmpty();
     }
 
-    /** Whether the plan lists all keys. One neighbor may have failed, or one liar could keep the node from syncing. */
+    /**
+     * Whether the plan lists all keys of the neighborhood. A third of k nodes may have failed, so that neither a liar nor
+     * a few failed disks keep the node from syncing. {@link Custody} accounts for the keys of more distant nodes.
+     */
     boolean isConclusive() {
+        NodeSet nearNodes = view.selectNodes(view.getRingNeighbors()::contains);
+        for (Arc arc : getArcs().listArcs()) {
+            nearNodes = nearNodes
+                    .with(view.getPlacement(arc.start()).getNeighborhood())
+                    .with(view.getPlacement(arc.getEnd()).getNeighborhood());
+        }
         return exhaustedNodes.isEmpty()
-                && failedNodes.size() <= (view.getNeighbors().size() > 2 ? 1 : 0);
+                && failedNodes.intersect(nearNodes).size()
+                        <= Math.min(view.getReplicaCount(), view.getNeighbors().size()) / 3;
+    }
+
+    ArcSet getArcs() {
+        return view.getReplicaArcs();
+    }
+
+    /** The neighbors whose keys the plan lists. */
+    NodeSet getComparedNodes() {
+        return askedNodes.without(failedNodes).without(exhaustedNodes);
+    }
+
+    List<Long> listComparedLocations() {
+        return view.listLocations(getComparedNodes());
     }
 
     void runNextStep() {

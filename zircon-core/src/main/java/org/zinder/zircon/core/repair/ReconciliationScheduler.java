@@ -54,6 +54,7 @@ final class ReconciliationScheduler {
     private final OverloadThrottle throttle;
     private final Alarm alarm;
     private final Backoff retryBackoff;
+    private final Backoff custodyBackoff;
     private ArcSet reconciledArcs = ArcSet.EMPTY;
     private Duration rangeDelay = Duration.ZERO;
     private long startedAtNanos;
@@ -73,6 +74,8 @@ final class ReconciliationScheduler {
         this.alarm = context.createAlarm(this::requestReconciliation);
         this.retryBackoff = new Backoff(
                 Duration.ofSeconds(1), Duration.ofMinutes(5), context.host().random());
+        this.custodyBackoff = new Backoff(
+                Duration.ofSeconds(1), Duration.ofMinutes(1), context.host().random());
         // After a restart of many nodes, most absent holders are about to return.
         this.latestLossNanos = context.getNanoTime();
     }
@@ -91,6 +94,7 @@ final class ReconciliationScheduler {
         }
         if (context.views().isAuthoritative() && !sync.isFullySynced()) {
             retryBackoff.reset();
+            custodyBackoff.reset();
             scheduleWithin(sync.isSynced() && departed.isEmpty() ? SYNC_DELAY.plus(rangeDelay) : SYNC_DELAY);
         }
         if (urgentDeparture
@@ -125,6 +129,14 @@ final class ReconciliationScheduler {
 
     void onPlanExhausted(boolean failed) {
         alarm.runWithin(failed ? retryBackoff.nextDelay() : SYNC_DELAY);
+    }
+
+    /** The node lacks custody of a synced arc. Its predecessors may be about to sync, or to return. */
+    void onCustodyMissing(boolean gainedArcs) {
+        if (gainedArcs) {
+            custodyBackoff.reset();
+        }
+        alarm.runWithin(custodyBackoff.nextDelay());
     }
 
     void onSynced() {

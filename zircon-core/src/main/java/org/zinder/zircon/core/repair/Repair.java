@@ -3,9 +3,15 @@ package org.zinder.zircon.core.repair;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.RosterPhase;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSet;
@@ -18,6 +24,8 @@ public final class Repair {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMinutes(20);
 
     private final RepairContext context;
+    private final Runnable saveListener;
+    private final Custody custody;
     private final SyncState sync;
     private final SourceHealth health;
     private final Puller puller;
@@ -29,17 +37,24 @@ public final class Repair {
     private final Alarm holdAlarm;
     private NeighborView observedView;
     private boolean observedAuthoritative;
+    private boolean observedIntact;
+    private RosterPhase observedPhase = RosterPhase.NEW;
     private long observedFaultCount;
+    private SavedEvidence.Custody savedCustody;
 
-    public Repair(RepairContext context) {
+    /** {@code saveListener} runs after a change of {@link #getSavedCustody}. */
+    public Repair(RepairContext context, SavedEvidence.Custody savedCustody, Runnable saveListener) {
+        this.savedCustody = savedCustody;
+        this.saveListener = saveListener;
+        this.custody = new Custody(context, savedCustody);
         this.context = context;
 
-        this.sync = new SyncState(context);
+        this.sync = new SyncState(context, custody);
         this.health = new SourceHealth(context.host().scheduler());
         this.puller = new Puller(context, health, new PullEvents());
         this.range = new RangeController(context, this::onRangeAdjusted);
         this.evictor = new Evictor(context, this::onChunkEvicted);
-        this.handoff = new ReplicaHandoff(context);
+        this.handoff = new ReplicaHandoff(context, savedCustody.retainedExtent(), this::updateCustody);
         this.scrubber = new Scrubber(context, this::checkStoreFaults);
         this.scheduler = new ReconciliationScheduler(context, sync, puller, this::startReconciliation);
         this.holdAlarm = context.createAlarm(this::onViewChanged);
@@ -53,6 +68,14 @@ public final class Repair {
 
     public boolean isSynced() {
         return sync.isSynced();
+    }
+
+    public SavedEvidence.Custody getSavedCustody() {
+        return savedCustody;
+    }
+
+    public StorageAnswer.Custody answerCustodyQuery(StorageQuery.GetCustody query) {
+        return custody.answerQuery(query, sync.getListedKeys());
     }
 
     public long getBacklogCount() {
@@ -92,7 +115,9 @@ public final class Repair {
 
     public void writeChunk(StampedChunk stampedChunk, Consumer<Boolean> callback) {
         context.getStore().write(stampedChunk, written -> {
-            if (!written) {
+            if (written) {
+                custody.getMissingKeys().onKeyStored(stampedChunk.getKey().getLocation());
+            } else {
                 context.counters().increment(Counters.Event.WRITE_FAILURES);
             }
             range.onWriteFinished(stampedChunk.getKey(), written);
@@ -112,6 +137,13 @@ public final class Repair {
             sync.onViewChanged();
             health.retainNeighbors(view.getNeighbors());
             scheduler.onViewChanged(previous, view);
+        }
+        if (view != previous
+                || context.views().isIntact() != observedIntact
+                || context.views().getRosterPhase() != observedPhase) {
+            observedIntact = context.views().isIntact();
+            observedPhase = context.views().getRosterPhase();
+            updateCustody();
         }
         if (context.views().getRemainingHoldNanos() > 0) {
             holdAlarm.runWithin(context.views().getRemainingHoldNanos());
@@ -134,21 +166,65 @@ public final class Repair {
         sync.onReconciliationStarted();
         NodeSet quarantined = context.getView().selectNodes(health::isQuarantined);
         Reconciliation reconciliation =
-                new Reconciliation(context, quarantined, sync.getListedKeys(), this::onReconciled);
+                new Reconciliation(context, quarantined, sync.getListedKeys(), this::pollCustody);
         // A pass without replica arcs ends at once, and must not change the view inside the tracker's callback.
         context.host().scheduler().schedule(0, reconciliation::runNextStep);
     }
 
-    private void onReconciled(Reconciliation reconciliation) {
+    private void pollCustody(Reconciliation reconciliation) {
+        ArcSet requestedArcs =
+                reconciliation.isConclusive() ? sync.getPendingArcs().without(custody.getDeniableArcs()) : ArcSet.EMPTY;
+        ArcSet surplusArcs = context.views().isAuthoritative()
+                ? custody.getHeldArcs().without(context.getView().getReplicaArcs())
+                : ArcSet.EMPTY;
+        CustodyPoll poll = new CustodyPoll(context, reconciliation, requestedArcs, surplusArcs);
+        poll.start(() -> onReconciled(reconciliation, poll));
+    }
+
+    /** Returns whether the node has gained an arc. */
+    private boolean applyCustodyPoll(Reconciliation reconciliation, CustodyPoll poll) {
+        ArcSet grantedArcs = poll.getGrantedArcs(custody).intersect(sync.getPendingArcs());
+        sync.onReconciled(reconciliation);
+        custody.getMissingKeys().addLocations(poll.listInheritedLocations());
+        custody.addArcs(grantedArcs);
+        custody.removeArcs(poll.getSucceededArcs().without(context.getView().getReplicaArcs()));
+        custody.update(sync.getSyncedArcs());
+        custody.trimMissingKeys();
+        updateCustody();
+        return !grantedArcs.isEmpty();
+    }
+
+    /** A displaced node stays visible in its former arcs until it has passed on both their custody and their copies. */
+    private void updateCustody() {
+        custody.update(sync.getSyncedArcs());
+        NeighborView view = context.getView();
+        long location = view.getSelf().getLocation();
+        handoff.retainExtent(custody.getCurrentArcs().getEnclosingExtent(location));
+        Extent heldExtent = custody.getHeldArcs().getEnclosingExtent(location);
+        Extent copyExtent = handoff.getRetainedExtent();
+        context.views()
+                .setRetainedExtent(
+                        view.getNearExtent().contains(copyExtent) ? heldExtent : heldExtent.union(copyExtent));
+        SavedEvidence.Custody current = custody.createSnapshot(copyExtent);
+        if (!current.equals(savedCustody)) {
+            savedCustody = current;
+            saveListener.run();
+        }
+    }
+
+    private void onReconciled(Reconciliation reconciliation, CustodyPoll poll) {
         boolean wasSynced = sync.isSynced();
         RepairPlan plan = reconciliation.getPlan();
-        sync.onReconciled(plan.getListedKeys(), reconciliation.isConclusive());
+        boolean gainedArcs = applyCustodyPoll(reconciliation, poll);
         if (sync.isSynced() && !wasSynced) {
             scheduler.onSynced();
         }
         boolean hadBacklog = puller.getBacklogCount() > 0;
         puller.setPlan(plan, scheduler.getLatestLossNanos());
         scheduler.onFinished(reconciliation.isComplete(), hadBacklog);
+        if (!custody.getDeniableArcs().containsAll(sync.getSyncedArcs())) {
+            scheduler.onCustodyMissing(gainedArcs);
+        }
         range.adjustRadius();
         handoff.onReconciled();
         scrubber.onReconciled();

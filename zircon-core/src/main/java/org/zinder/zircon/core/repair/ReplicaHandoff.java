@@ -30,6 +30,7 @@ final class ReplicaHandoff {
     private final RemoteCounter remoteCounter;
     private final PossessionProofs proofs;
     private final KeySweep sweep;
+    private final Runnable sweepListener;
     private final Alarm alarm;
     private final Backoff retryBackoff;
     /** Every stored key outside this extent has been checked since the node started. */
@@ -39,7 +40,12 @@ final class ReplicaHandoff {
 
     private boolean failed;
 
-    ReplicaHandoff(RepairContext context) {
+    /** The replica arcs that the node has had since the last complete sweep. It outlasts a restart. */
+    private Extent retainedExtent;
+
+    ReplicaHandoff(RepairContext context, Extent retainedExtent, Runnable sweepListener) {
+        this.retainedExtent = retainedExtent;
+        this.sweepListener = sweepListener;
         this.context = context;
         this.remoteCounter = new RemoteCounter(context);
         this.proofs = new PossessionProofs(context);
@@ -49,10 +55,22 @@ final class ReplicaHandoff {
                 Duration.ofSeconds(10), Duration.ofMinutes(20), context.host().random());
     }
 
+    Extent getRetainedExtent() {
+        return retainedExtent;
+    }
+
+    /** Notes that {@code extent} may contain keys whose only copies are on this node and its present neighbors. */
+    void retainExtent(Extent extent) {
+        retainedExtent =
+                context.getStore().getChunkCount() == 0 && context.views().isSettled()
+                        ? extent
+                        : retainedExtent.union(extent);
+    }
+
     /** Called after each reconciliation, which precedes any pull into a wider range. */
     void onReconciled() {
         Extent near = context.getView().getNearExtent();
-        uncheckedExtent = uncheckedExtent.union(near);
+        uncheckedExtent = uncheckedExtent.union(near).union(retainedExtent);
         if (sweepExtent != null) {
             sweepExtent = sweepExtent.union(near);
         } else if (!near.contains(uncheckedExtent)) {
@@ -96,6 +114,8 @@ final class ReplicaHandoff {
         } else {
             retryBackoff.reset();
             uncheckedExtent = Objects.requireNonNull(sweepExtent);
+            retainedExtent = retainedExtent.intersect(uncheckedExtent);
+            sweepListener.run();
             alarm.runWithin(START_DELAY);
         }
         sweepExtent = null;

@@ -12,7 +12,7 @@ import org.zinder.zircon.core.placement.NeighborView;
 /**
  * The evidence for a denial. A node denies a key only if a reconciliation did not list it, and the node has been in the
  * key's replica set, in the main part of the network, and with an intact store ever since that reconciliation began.
- * It has then received any later insert.
+ * It has then received any later insert. {@link Custody} vouches for the earlier ones.
  */
 final class SyncState {
     /** With more new ring neighbors than this share, the earlier ones were not the key's neighborhood. */
@@ -22,6 +22,7 @@ final class SyncState {
     private static final double ABSTENTION_GAPS = 1.0 / 16;
 
     private final RepairContext context;
+    private final Custody custody;
     private ListedKeys listedKeys;
     private @Nullable Evidence confirmed;
     private @Nullable Evidence pending;
@@ -32,7 +33,8 @@ final class SyncState {
         }
     }
 
-    SyncState(RepairContext context) {
+    SyncState(RepairContext context, Custody custody) {
+        this.custody = custody;
         this.context = context;
         this.listedKeys = new ListedKeys(context.getView(), 0);
     }
@@ -48,18 +50,28 @@ final class SyncState {
                 && confirmed.arcs().containsAll(context.getView().getReplicaArcs());
     }
 
+    ArcSet getSyncedArcs() {
+        return getValidArcs(confirmed);
+    }
+
+    /** The arcs that the running reconciliation would confirm. */
+    ArcSet getPendingArcs() {
+        return getValidArcs(pending);
+    }
+
     ListedKeys getListedKeys() {
         return listedKeys;
     }
 
     /** The state of a key of which the store has no copy. */
     KeyState getMissingKeyState(long location) {
-        if (listedKeys.isListed(location)) {
+        if (listedKeys.isListed(location) || custody.getMissingKeys().contains(location)) {
             return KeyState.LISTED;
         }
         boolean denied = confirmed != null
                 && isValid(confirmed)
                 && confirmed.arcs().contains(location)
+                && custody.getDeniableArcs().contains(location)
                 && !listedKeys.isTruncatedAt(location);
         return denied ? KeyState.DENIED : KeyState.UNKNOWN;
     }
@@ -88,15 +100,24 @@ final class SyncState {
     }
 
     /** An inconclusive list may lack keys, so it does not replace the list that a denial relies on. */
-    void onReconciled(ListedKeys keys, boolean conclusive) {
-        if (conclusive && pending != null) {
+    void onReconciled(Reconciliation reconciliation) {
+        if (reconciliation.isConclusive() && pending != null) {
             confirmed = pending;
-            listedKeys = keys;
+            replaceListedKeys(reconciliation);
         } else if (!isSynced()) {
             confirmed = null;
-            listedKeys = keys;
+            replaceListedKeys(reconciliation);
         }
         pending = null;
+    }
+
+    private void replaceListedKeys(Reconciliation reconciliation) {
+        custody.getMissingKeys().onListReplaced(listedKeys, reconciliation);
+        listedKeys = reconciliation.getPlan().getListedKeys();
+    }
+
+    private ArcSet getValidArcs(@Nullable Evidence evidence) {
+        return evidence != null && isValid(evidence) ? evidence.arcs() : ArcSet.EMPTY;
     }
 
     private boolean isValid(Evidence evidence) {

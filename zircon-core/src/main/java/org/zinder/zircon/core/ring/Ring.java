@@ -10,11 +10,15 @@ import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.RosterPhase;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.routing.Router;
@@ -26,6 +30,7 @@ public final class Ring implements RingView {
     private final Listener listener;
     private final RingLinks ringLinks;
     private final NetworkSize networkSize;
+    private final Quorum quorum;
     private final RoutingLinks routingLinks;
     private final Bootstrap bootstrap;
     private final ReachabilityCheck reachabilityCheck;
@@ -52,15 +57,25 @@ public final class Ring implements RingView {
             Dialer dialer,
             Router router,
             SeedList seeds,
-            SizeHistory savedSizeHistory,
+            int replicaCount,
+            StateStore.SavedState savedState,
             Listener listener) {
         this.peers = peers;
         this.listener = listener;
-        this.networkSize = new NetworkSize(host, peers, savedSizeHistory, this::notifyChanged);
+        this.networkSize = new NetworkSize(host, peers, savedState.sizeHistory(), this::notifyChanged);
         this.ringLinks = new RingLinks(host, peers, dialer, this::onNeighborsChanged, this::rememberLostNeighbor);
+        this.quorum = new Quorum(
+                host,
+                peers,
+                dialer,
+                replicaCount,
+                savedState.evidence().roster(),
+                networkSize::isIntact,
+                ringLinks.getUnreachableNodes()::contains,
+                this::notifyChanged);
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
         this.bootstrap =
-                new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, networkSize::isIntact);
+                new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, this::isNetworkIntact);
         this.ownContact = new OwnContact(host, peers);
         this.guardDirectory = new GuardDirectory(host, peers, router, this::rememberVerified);
         this.confinedBootstrap = new ConfinedBootstrap(host, peers, dialer, seeds, guardDirectory, listener::saveState);
@@ -87,12 +102,17 @@ public final class Ring implements RingView {
         ringLinks.onPeerChanged(peer);
         routingLinks.onPeerChanged(peer);
         networkSize.onPeerChanged(peer);
+        quorum.onPeerChanged(peer);
         confinedBootstrap.onPeerChanged(peer);
         ownContact.onPeerChanged(peer);
     }
 
     public void onContactNotice(Peer peer) {
         ownContact.onPeerChanged(peer);
+    }
+
+    public void onQuorumNotice(Peer peer) {
+        quorum.onNotice(peer);
     }
 
     public void advertiseGuardLoad(int guardLoad) {
@@ -139,6 +159,20 @@ public final class Ring implements RingView {
                 .toList();
     }
 
+    public SavedEvidence.Roster getSavedRoster() {
+        return quorum.getSavedRoster();
+    }
+
+    /** Increases when {@link #getSavedRoster} has to be saved again. */
+    public int getRosterRevision() {
+        return quorum.getRevision();
+    }
+
+    /** Replaces the roster if {@code bulletin} states a node count that this node has not applied before. */
+    public void startRosterEpoch(Bulletin bulletin) {
+        quorum.applyBulletin(bulletin);
+    }
+
     public SizeHistory getSizeHistory() {
         return networkSize.getHistory();
     }
@@ -170,7 +204,27 @@ public final class Ring implements RingView {
 
     @Override
     public boolean isNetworkIntact() {
-        return networkSize.isIntact();
+        return peers.isOnRing() ? quorum.isIntact() : networkSize.isIntact();
+    }
+
+    @Override
+    public RosterPhase getRosterPhase() {
+        return quorum.getPhase();
+    }
+
+    @Override
+    public int getAbsenceCount() {
+        return quorum.getAbsenceCount();
+    }
+
+    @Override
+    public void confirmQuorum(boolean hasSilentNode, Consumer<Boolean> callback) {
+        quorum.confirmQuorum(hasSilentNode, callback);
+    }
+
+    @Override
+    public List<Member> listUnreachableNodes() {
+        return ringLinks.getUnreachableNodes().listMembers();
     }
 
     private void rememberVerified(Contact contact) {
@@ -183,6 +237,7 @@ public final class Ring implements RingView {
 
     private void onReachabilityChanged() {
         ringLinks.onReachabilityChanged();
+        quorum.onReachabilityChanged();
         bootstrap.onReachabilityChanged();
         listener.onReachabilityTested(reachabilityCheck.isUnreachable());
     }
@@ -193,6 +248,7 @@ public final class Ring implements RingView {
     }
 
     private void notifyChanged() {
+        quorum.onSizeChanged();
         routingLinks.onRingChanged();
         bootstrap.onRingChanged();
         listener.onRingChanged();

@@ -63,6 +63,7 @@ final class RingLinks {
     private final Dialer dialer;
     private final Runnable changeListener;
     private final Consumer<Contact> lossListener;
+    private final UnreachableNodes unreachableNodes;
     private final long location;
     private final Alarm stabilizeAlarm;
     private final Backoff stabilizeBackoff;
@@ -90,6 +91,7 @@ final class RingLinks {
         this.dialer = dialer;
         this.changeListener = changeListener;
         this.lossListener = lossListener;
+        this.unreachableNodes = new UnreachableNodes(host.scheduler(), peers, this::getNeighbors);
         this.location = peers.getSelf().getLocation();
         this.throttle = OverloadThrottle.createForNeighborDials(host);
         this.dialAlarm = new Alarm(host.scheduler(), this::startQueuedDials);
@@ -99,6 +101,10 @@ final class RingLinks {
 
     List<Peer> getNeighbors() {
         return neighbors;
+    }
+
+    UnreachableNodes getUnreachableNodes() {
+        return unreachableNodes;
     }
 
     /** Nodes that others reach and this one cannot are dialed again and again, so only their first dials count. */
@@ -127,6 +133,7 @@ final class RingLinks {
         if (neighbor && !peer.isOnRing()) {
             selectNeighbors();
             lossListener.accept(peer.getContact());
+            unreachableNodes.onNeighborMissing(peer.getMember().id());
             queryNodeBeyond(peer.getMember());
             changeListener.run();
         } else if (!neighbor
@@ -248,6 +255,7 @@ final class RingLinks {
     }
 
     private void onDialFailed(Contact contact, boolean failedBefore) {
+        unreachableNodes.onNeighborMissing(contact.id());
         unreachableIds.addLast(contact.id());
         if (unreachableIds.size() > MAX_UNREACHABLE_COUNT) {
             unreachableIds.removeFirst();

@@ -1,7 +1,10 @@
 package org.zinder.zircon.core.ring;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.RosterPhase;
 
 /** What the storage protocols know of the ring. */
 public interface RingView {
@@ -20,6 +23,20 @@ public interface RingView {
     /** The estimated number of ring nodes in this node's partition. */
     int getNetworkSize();
 
-    /** The size test. While it fails, the node neither denies a key nor acknowledges an insert. */
+    /** Whether the node is in the main part of the network. Otherwise it neither denies a key nor acknowledges an insert. */
     boolean isNetworkIntact();
+
+    RosterPhase getRosterPhase();
+
+    /** How often this process has learned that the network went on without this node. */
+    int getAbsenceCount();
+
+    /**
+     * Calls back, possibly inside this call, with whether the node is still in the main part of the network. It asks its
+     * roster if the caller has met a silent node, or if it has lost a member since it last asked.
+     */
+    void confirmQuorum(boolean hasSilentNode, Consumer<Boolean> callback);
+
+    /** The nodes that should be ring neighbors, and that others reach but this node does not. */
+    List<Member> listUnreachableNodes();
 }

@@ -26,6 +26,7 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.model.StorageRange;
@@ -61,12 +62,14 @@ public final class Storage {
             PeerTable peers,
             Dialer dialer,
             OperationRouter router,
+            SavedEvidence.Custody savedCustody,
+            Runnable saveListener,
             Counters counters) {
         this.host = host;
         this.counters = counters;
         this.views = new ViewTracker(host, settings, ring, peers, dialer, this::onViewChanged);
         RepairContext context = new RepairContext(host, settings.repairPolicy(), views, client, router, counters);
-        this.repair = new Repair(context);
+        this.repair = new Repair(context, savedCustody, saveListener);
         this.uploader = new Uploader(context);
         this.handler = new QueryHandler(
                 host,
@@ -133,6 +136,8 @@ public final class Storage {
         switch (query) {
             case StorageQuery.Pull pull -> uploader.handlePull(sender, pull, responder);
             case StorageQuery.Compare compare -> uploader.handleCompare(sender, compare, responder);
+            case StorageQuery.GetCustody getCustody ->
+                responder.respond(repair.answerCustodyQuery(getCustody), TrafficClass.FETCH);
             default ->
                 answerQuery(
                         query,
@@ -147,6 +152,10 @@ public final class Storage {
         switch (notice) {
             case StorageNotice.Range(StorageRange range) -> views.onRangeReported(sender, range);
         }
+    }
+
+    public SavedEvidence.Custody getSavedCustody() {
+        return repair.getSavedCustody();
     }
 
     public StorageStatus getStatus() {
@@ -219,7 +228,7 @@ public final class Storage {
             case StorageQuery.Read(ChunkKey key) -> handler.readChunk(key, callback);
             case StorageQuery.ReadNewer readNewer -> handler.readNewerChunk(readNewer, callback);
             case StorageQuery.ListNodes(Arc arc) -> callback.accept(views.listNodes(arc));
-            case StorageQuery.Pull _, StorageQuery.Compare _ ->
+            case StorageQuery.Pull _, StorageQuery.Compare _, StorageQuery.GetCustody _ ->
                 throw new IllegalArgumentException("repair queries are sent to neighbors only");
         }
     }

@@ -8,9 +8,11 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.QuorumNotice;
 import org.zinder.zircon.core.message.RenewalMessage;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.SizeHistory;
 
 /** Converts link messages to and from bytes. Every variant starts with a one-byte tag. */
@@ -31,6 +33,7 @@ public final class MessageCodec {
     private static final int BULLETIN_COPY = 13;
     private static final int BULLETIN_DIGEST = 20;
     private static final int RENEWAL = 16;
+    private static final int QUORUM_NOTICE = 21;
 
     private MessageCodec() {}
 
@@ -71,6 +74,12 @@ public final class MessageCodec {
                         .writeBoolean(towardExit)
                         .writeOpaque(sealed);
             case ContactNotice notice -> ContactCodec.writeNotice(writer.writeByte(CONTACT_NOTICE), notice);
+            case QuorumNotice(RosterPhase phase, int epoch, int level, int sponsorDistance) ->
+                writer.writeByte(QUORUM_NOTICE)
+                        .writeEnum(phase)
+                        .writeInt(epoch)
+                        .writeByte(level)
+                        .writeByte(sponsorDistance);
             case Message.TunnelClose(int tunnelId, boolean towardExit) ->
                 writer.writeByte(TUNNEL_CLOSE).writeInt(tunnelId).writeBoolean(towardExit);
             case Message.TunnelCancel(int tunnelId) ->
@@ -110,6 +119,12 @@ public final class MessageCodec {
             case TUNNEL_FRAME ->
                 new Message.TunnelFrame(reader.readInt(), reader.readBoolean(), reader.readOpaqueView());
             case CONTACT_NOTICE -> ContactCodec.readNotice(reader);
+            case QUORUM_NOTICE ->
+                new QuorumNotice(
+                        reader.readEnum(RosterPhase.values()),
+                        reader.readNonNegativeInt(),
+                        reader.readByte(),
+                        reader.readByte());
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
             case TUNNEL_CANCEL -> new Message.TunnelCancel(reader.readInt());
             case RENEWAL -> new RenewalMessage(reader.readEnum(RenewalMessage.Step.values()), reader.readLong());

@@ -26,6 +26,7 @@ final class StorageCodec {
     private static final int LIST_NODES = 7;
     private static final int GET_SPACE = 8;
     private static final int PROVE_POSSESSION = 12;
+    private static final int GET_CUSTODY = 13;
 
     private static final int STORED = 1;
     private static final int COPY = 2;
@@ -34,6 +35,7 @@ final class StorageCodec {
     private static final int COMPARISON = 5;
     private static final int SPACE = 6;
     private static final int POSSESSION_PROOF = 12;
+    private static final int CUSTODY = 13;
 
     private static final int RANGE = 1;
 
@@ -54,6 +56,10 @@ final class StorageCodec {
                 writer.writeByte(PULL).writeKey(key).writeByte(priority).writeBoolean(critical);
             case StorageQuery.Compare(Arc arc, KeySummary summary) ->
                 writeSummary(writeArc(writer.writeByte(COMPARE), arc), summary);
+            case StorageQuery.GetCustody(List<Arc> arcs, List<Long> comparedLocations) ->
+                writer.writeByte(GET_CUSTODY)
+                        .writeList(arcs, StorageCodec::writeArc)
+                        .writeList(comparedLocations, WireWriter::writeLong);
             case StorageQuery.GetSpace() -> writer.writeByte(GET_SPACE);
             case StorageQuery.ListNodes(Arc arc) -> writeArc(writer.writeByte(LIST_NODES), arc);
         };
@@ -70,6 +76,10 @@ final class StorageCodec {
             case READ_NEWER -> new StorageQuery.ReadNewer(reader.readKey(), reader.readLong());
             case PULL -> new StorageQuery.Pull(reader.readKey(), reader.readByte(), reader.readBoolean());
             case COMPARE -> new StorageQuery.Compare(readArc(reader), readSummary(reader));
+            case GET_CUSTODY ->
+                new StorageQuery.GetCustody(
+                        readArcs(reader),
+                        reader.readList(StorageQuery.GetCustody.MAX_LOCATION_COUNT, WireReader::readLong));
             case GET_SPACE -> new StorageQuery.GetSpace();
             case LIST_NODES -> new StorageQuery.ListNodes(readArc(reader));
             default -> throw WireReader.createTagError("storage query", tag);
@@ -83,6 +93,16 @@ final class StorageCodec {
                 writer.writeByte(COPY).writeStampedChunk(chunk);
             case StorageAnswer.PossessionProof(Opaque proof) ->
                 writer.writeByte(POSSESSION_PROOF).writeOpaque(proof);
+            case StorageAnswer.Custody(
+                    List<Arc> currentArcs,
+                    List<Arc> recentArcs,
+                    List<Arc> heldArcs,
+                    List<Long> locations) ->
+                writer.writeByte(CUSTODY)
+                        .writeList(currentArcs, StorageCodec::writeArc)
+                        .writeList(recentArcs, StorageCodec::writeArc)
+                        .writeList(heldArcs, StorageCodec::writeArc)
+                        .writeList(locations, WireWriter::writeLong);
             case StorageAnswer.Busy() -> writer.writeByte(BUSY);
             case StorageAnswer.Space(long usedBytes, long capacityBytes) ->
                 writer.writeByte(SPACE).writeLong(usedBytes).writeLong(capacityBytes);
@@ -100,6 +120,12 @@ final class StorageCodec {
             case STORED -> new StorageAnswer.Stored();
             case COPY -> new StorageAnswer.Copy(reader.readStampedChunk());
             case POSSESSION_PROOF -> new StorageAnswer.PossessionProof(reader.readPossessionProof());
+            case CUSTODY ->
+                new StorageAnswer.Custody(
+                        readArcs(reader),
+                        readArcs(reader),
+                        readArcs(reader),
+                        reader.readList(StorageAnswer.Custody.MAX_LOCATION_COUNT, WireReader::readLong));
             case BUSY -> new StorageAnswer.Busy();
             case SPACE -> new StorageAnswer.Space(readNonNegativeLong(reader), readNonNegativeLong(reader));
             case KEY_STATE -> reader.readEnum(KeyState.values());
@@ -137,6 +163,10 @@ final class StorageCodec {
 
     private static Arc readArc(WireReader reader) {
         return new Arc(reader.readLong(), reader.readLong());
+    }
+
+    private static List<Arc> readArcs(WireReader reader) {
+        return reader.readList(StorageQuery.GetCustody.MAX_ARC_COUNT, StorageCodec::readArc);
     }
 
     private static WireWriter writeSummary(WireWriter writer, KeySummary summary) {

@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.name;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -176,4 +177,25 @@ class PublicationOutcomeTest {
             assertThat(resolveValue()).as("cancelled after %d steps", stepCount).isEqualTo(3);
         }
     }
+
+@Test
+void receiptAloneKeepsAHiddenEditionFromBeingReplaced() {
+ NameResult.Success first = (NameResult.Success) runPublisher(createPublisher(0, 1));
+ ChunkKey receiptKey = KEY.signRecord(Kind.RECEIPTS, first.record()).getKey();
+ network.removeChunks(chunk -> !chunk.getKey().equals(receiptKey));
+
+ assertThat(runPublisher(createPublisher(0, 2))).isEqualTo(Failure.LATER_EDITION_UNREACHABLE);
+}
+
+@Test
+@ExpectedToFail(value = "a request names its base by content, which a rollback repeats", withExceptions = AssertionError.class)
+void repeatedRequestDoesNotUndoARollback() {
+ runPublisher(createPublisher(0, 1));
+ runPublisher(createPublisher(1, 2));
+ runPublisher(createPublisher(2, 1));
+
+ runPublisher(createPublisher(1, 2));
+
+ assertThat(resolveValue()).isEqualTo(1);
+}
 }

@@ -25,6 +25,7 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.message.QuorumNotice;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -33,6 +34,7 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.SignedContact;
 import org.zinder.zircon.core.model.SizeHistory;
@@ -77,6 +79,7 @@ class MessageCodecTest {
         messages.add(new Message.Accepted(1));
         messages.add(new Message.TunnelFrame(2, true, opaque));
         messages.add(new Message.TunnelClose(3, false));
+        messages.add(new QuorumNotice(RosterPhase.ESTABLISHED, 1, 2, 3));
         messages.add(new ContactNotice(CONTACT.address(), null, 0));
         messages.add(new ContactNotice(CONTACT.address(), Opaque.of(new byte[284]), 255));
         messages.add(new PeerStatus(

@@ -45,6 +45,7 @@ class StorageCodecTest {
                         new StorageQuery.Verify(KEY),
                         new StorageQuery.Read(KEY),
                         new StorageQuery.GetSpace(),
+                        new StorageQuery.GetCustody(List.of(new Arc(-1, 2)), List.of(3L, -4L)),
                         new StorageQuery.ReadNewer(KEY, -1),
                         new StorageQuery.ListNodes(new Arc(-1, 2)),
                         new StorageQuery.Pull(KEY, 3, true),
@@ -57,6 +58,11 @@ class StorageCodecTest {
                                 new StorageAnswer.Copy(STAMPED),
                                 new StorageAnswer.Busy(),
                                 new StorageAnswer.Space(1, 2),
+                                new StorageAnswer.Custody(
+                                        List.of(new Arc(1, 2)),
+                                        List.of(new Arc(1, 3)),
+                                        List.of(new Arc(1, 4)),
+                                        Collections.nCopies(StorageAnswer.Custody.MAX_LOCATION_COUNT, 5L)),
                                 new StorageAnswer.PossessionProof(PROOF),
                                 new Comparison(Collections.nCopies(Comparison.MAX_KEY_COUNT, KEY), List.of()),
                                 new Comparison(

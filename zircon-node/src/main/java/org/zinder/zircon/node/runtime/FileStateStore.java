@@ -22,6 +22,7 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
@@ -90,6 +91,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
             fields.putIfAbsent("bulletin", fields.stringNode(""));
             fields.putIfAbsent("entrySeeds", fields.arrayNode());
             fields.putIfAbsent("guardFailureCounts", fields.arrayNode());
+            fields.putIfAbsent("evidence", fields.arrayNode());
             // Release 0.2.0 wrote neither of these.
             fields.putIfAbsent("pendingSeed", fields.stringNode(""));
             fields.putIfAbsent("confined", fields.booleanNode(false));
@@ -180,7 +182,8 @@ final class FileStateStore implements StateStore, AutoCloseable {
             List<Integer> guardFailureCounts,
             List<StoredContact> knownPeers,
             String pendingSeed,
-            boolean confined) {
+            boolean confined,
+            List<StoredEvidence> evidence) {
         static StoredState from(SavedState state) {
             return new StoredState(
                     state.color().getIndex(),
@@ -197,7 +200,8 @@ final class FileStateStore implements StateStore, AutoCloseable {
                     state.guards().stream().map(SavedGuard::failureCount).toList(),
                     state.knownPeers().stream().map(StoredContact::from).toList(),
                     state.pendingSeed() instanceof InetSocketAddress address ? Addresses.format(address) : "",
-                    state.confined());
+                    state.confined(),
+                    List.of(StoredEvidence.from(state.evidence())));
         }
 
         private SavedGuard toSavedGuard(int index) {
@@ -207,6 +211,10 @@ final class FileStateStore implements StateStore, AutoCloseable {
         }
 
         SavedState toSavedState() {
+            SizeHistory sizeHistory = new SizeHistory(
+                    requireNonNegative("networkSizeEpoch", networkSizeEpoch),
+                    requireNonNegative("networkSizePeak", networkSizePeak),
+                    requireNonNegative("networkSizeMaximum", networkSizeMaximum));
             return new SavedState(
                     decodeColor(color),
                     entrySeeds.isEmpty() ? null : entrySeeds.getFirst().toSeed(),
@@ -214,13 +222,13 @@ final class FileStateStore implements StateStore, AutoCloseable {
                             .mapToObj(this::toSavedGuard)
                             .toList(),
                     knownPeers.stream().map(StoredContact::toContact).toList(),
-                    new SizeHistory(
-                            requireNonNegative("networkSizeEpoch", networkSizeEpoch),
-                            requireNonNegative("networkSizePeak", networkSizePeak),
-                            requireNonNegative("networkSizeMaximum", networkSizeMaximum)),
+                    sizeHistory,
                     bulletin.isEmpty() ? null : Opaque.of(Base64.getDecoder().decode(bulletin)),
                     pendingSeed.isEmpty() ? null : Addresses.parseUnresolved(pendingSeed),
-                    confined);
+                    confined,
+                    evidence.isEmpty()
+                            ? SavedEvidence.createInitial(sizeHistory)
+                            : evidence.getFirst().toSavedEvidence());
         }
     }
 
@@ -266,7 +274,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
     }
 
     /** Peers would refuse a negative value as a malformed message. */
-    private static int requireNonNegative(String name, int value) {
+    static int requireNonNegative(String name, int value) {
         if (value < 0) {
             throw new ConfigException(name + " must not be negative, got " + value);
         }

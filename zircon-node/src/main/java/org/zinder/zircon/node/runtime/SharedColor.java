@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.runtime;
 
+import org.zinder.zircon.core.model.SavedEvidence;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -139,7 +140,7 @@ final class SharedColor implements Closeable {
                         SizeHistory.UNKNOWN,
                         null,
                         state.pendingSeed(),
-                        false)
+                        false, SavedEvidence.createInitial(SizeHistory.UNKNOWN))
                 : null;
     }
 

@@ -90,7 +90,8 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
                             state.sizeHistory(),
                             mergeBulletins(state.bulletin(), stored.bulletin()),
                             state.pendingSeed(),
-                            false));
+                            false,
+                            state.evidence()));
         } finally {
             releaseLockIfJoined();
         }

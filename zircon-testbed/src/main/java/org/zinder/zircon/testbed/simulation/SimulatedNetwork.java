@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -86,6 +87,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     private UnaryOperator<NodeSettings> settingsOperator = UnaryOperator.identity();
     private ToIntFunction<SimulatedNode> stampKeyIndexes = _ -> 0;
     private BitSet cutOffIndices = new BitSet();
+    private Set<SimulatedNode> bridgeNodes = Set.of();
     private PartitionDirection partitionDirection = PartitionDirection.BOTH;
 
     public SimulatedNetwork(long seed, NetworkProfile profile) {
@@ -297,6 +299,13 @@ public final class SimulatedNetwork implements AutoCloseable {
 
     /** Cuts {@code cutOffNodes} off from all others, in place of any earlier partition. */
     public void partition(Collection<SimulatedNode> cutOffNodes, PartitionDirection direction) {
+        partition(cutOffNodes, direction, List.of());
+    }
+
+    /** As {@link #partition(Collection, PartitionDirection)}, but {@code bridges} still reach both sides. */
+    public void partition(
+            Collection<SimulatedNode> cutOffNodes, PartitionDirection direction, Collection<SimulatedNode> bridges) {
+        bridgeNodes = Set.copyOf(bridges);
         cutOffIndices = new BitSet();
         cutOffNodes.forEach(node -> cutOffIndices.set(node.getIndex()));
         partitionDirection = direction;
@@ -334,7 +343,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     }
 
     boolean isBlocked(SimulatedNode sender, SimulatedNode receiver) {
-        if (isCutOff(sender) == isCutOff(receiver)) {
+        if (isCutOff(sender) == isCutOff(receiver) || bridgeNodes.contains(sender) || bridgeNodes.contains(receiver)) {
             return false;
         }
         return partitionDirection != (isCutOff(sender) ? PartitionDirection.INBOUND : PartitionDirection.OUTBOUND);

@@ -1,0 +1,23 @@
+package org.zinder.zircon.core.message;
+
+import org.zinder.zircon.core.model.RosterPhase;
+
+/**
+ * How a ring node stands with its roster. It is sent to every linked ring node, and again when a field changes.
+ *
+ * @param epoch the sequence number of the sender's latest bulletin that stated a node count, or 0
+ * @param level 0 if the sender lacks most of its roster, and otherwise one more than the level of most of its voters
+ * @param sponsorDistance 0 with the quorum, and otherwise one more than that of the sender's second nearest sponsor
+ */
+public record QuorumNotice(RosterPhase phase, int epoch, int level, int sponsorDistance) implements Message {
+    /** The highest {@code level}, which is the quorum. */
+    public static final int QUORUM_LEVEL = 8;
+
+    /** The {@code sponsorDistance} of a node that sponsors nobody. */
+    public static final int NO_SPONSOR_DISTANCE = 4;
+
+    /** Whether the sender knows that the network has rosters. */
+    public boolean hasHistory() {
+        return phase == RosterPhase.JOINING || phase == RosterPhase.ESTABLISHED;
+    }
+}

@@ -1,0 +1,38 @@
+package org.zinder.zircon.core.model;
+
+import java.util.List;
+
+/** What entitles a restarted node to acknowledge inserts and to deny keys again. */
+public record SavedEvidence(Roster roster, Custody custody) {
+    /**
+     * The members of which the node must reach a quorum.
+     *
+     * @param epoch the latest {@link SizeHistory#epoch} that the node has applied
+     * @param recentMembers the members that are no voters yet
+     */
+    public record Roster(RosterPhase phase, int epoch, List<Contact> voters, List<Contact> recentMembers) {}
+
+    /**
+     * The arcs for which the node has received the right to deny keys.
+     *
+     * @param recentArcs those of {@code arcs} in which the network has not gone on without the node
+     * @param missingLocations the saved keys in {@code arcs} whose holders are out of view
+     * @param retainedExtent the extent in which the node may have copies that their neighborhood lacks
+     * @param adopting whether the node takes custody without a predecessor when it next syncs
+     */
+    public record Custody(
+            List<Arc> arcs,
+            List<Arc> recentArcs,
+            List<Long> missingLocations,
+            Extent retainedExtent,
+            boolean adopting) {}
+
+    /** The evidence of a node that has saved none. With a {@code sizeHistory}, an earlier release has run it. */
+    public static SavedEvidence createInitial(SizeHistory sizeHistory) {
+        boolean upgraded = sizeHistory.peak() > 0;
+        return new SavedEvidence(
+                new Roster(
+                        upgraded ? RosterPhase.FOUNDING : RosterPhase.NEW, sizeHistory.epoch(), List.of(), List.of()),
+                new Custody(List.of(), List.of(), List.of(), Extent.NONE, upgraded));
+    }
+}

@@ -1,0 +1,155 @@
+package org.zinder.zircon.core.repair;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ArcSet;
+import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.RosterPhase;
+import org.zinder.zircon.core.model.SavedEvidence;
+
+/**
+ * The arcs in which this node stores or lists every saved key, because it has received them from nodes that did. A
+ * reconciliation alone covers only the present neighbors ({@code no-false-not-found}).
+ */
+final class Custody {
+    /** The arc of any further ones is not saved. */
+    private static final int MAX_SAVED_LOCATION_COUNT = 4096;
+
+    private final RepairContext context;
+    private final MissingKeys missingKeys = new MissingKeys();
+
+    /** The arcs that this node has received, and whose successors are not yet known to have them. */
+    private ArcSet heldArcs;
+
+    /** Those of them in which the network has acknowledged no insert while this node was absent. */
+    private ArcSet recentArcs;
+
+    /** Those of them in whose replica set it has stayed, intact and without a store fault. */
+    private ArcSet currentArcs = ArcSet.EMPTY;
+
+    private boolean adopting;
+    private boolean founding;
+    private long faultCount;
+    private int absenceCount;
+
+    Custody(RepairContext context, SavedEvidence.Custody saved) {
+        this.context = context;
+        this.heldArcs = ArcSet.of(saved.arcs());
+        this.recentArcs = ArcSet.of(saved.recentArcs());
+        missingKeys.addLocations(saved.missingLocations());
+        this.adopting = saved.adopting();
+    }
+
+    ArcSet getHeldArcs() {
+        return heldArcs;
+    }
+
+    ArcSet getCurrentArcs() {
+        return context.getStore().getFaultCount() == faultCount ? currentArcs : ArcSet.EMPTY;
+    }
+
+    MissingKeys getMissingKeys() {
+        return missingKeys;
+    }
+
+    ArcSet getRecentArcs() {
+        return context.views().getAbsenceCount() == absenceCount ? recentArcs : ArcSet.EMPTY;
+    }
+
+    SavedEvidence.Custody createSnapshot(Extent retainedExtent) {
+        LocationList missing = LocationList.truncate(missingKeys.streamLocations(heldArcs), MAX_SAVED_LOCATION_COUNT);
+        return new SavedEvidence.Custody(
+                heldArcs.without(missing.omittedArcs()).listArcs(),
+                getRecentArcs().without(missing.omittedArcs()).listArcs(),
+                missing.locations(),
+                retainedExtent,
+                adopting);
+    }
+
+    /** A network that has no roster yet has never had the nodes to save a chunk, so it needs no custody. */
+    ArcSet getDeniableArcs() {
+        return context.views().getRosterPhase() == RosterPhase.NEW ? ArcSet.WHOLE_RING : getCurrentArcs();
+    }
+
+    /** {@code syncedArcs} are the arcs that the node has reconciled, and whose inserts it has received since. */
+    void update(ArcSet syncedArcs) {
+        ArcSet replicaArcs = context.getView().getReplicaArcs();
+        currentArcs = context.views().isIntact() ? getCurrentArcs().intersect(replicaArcs) : ArcSet.EMPTY;
+        faultCount = context.getStore().getFaultCount();
+        recentArcs = getRecentArcs().union(currentArcs);
+        absenceCount = context.views().getAbsenceCount();
+        boolean wasFounding = founding;
+        founding = context.views().getRosterPhase() == RosterPhase.FOUNDING;
+        if (founding && !wasFounding) {
+            adopting = true;
+            missingKeys.retainArcs(ArcSet.EMPTY);
+        }
+        if (founding && context.views().isAuthoritative()) {
+            heldArcs = replicaArcs;
+            recentArcs = replicaArcs;
+        }
+        if ((adopting || founding) && !syncedArcs.isEmpty()) {
+            adopting = false;
+            addArcs(syncedArcs);
+        }
+    }
+
+    void addArcs(ArcSet arcs) {
+        heldArcs = heldArcs.union(arcs);
+        recentArcs = recentArcs.union(arcs);
+        currentArcs = getCurrentArcs().union(arcs);
+        faultCount = context.getStore().getFaultCount();
+    }
+
+    void removeArcs(ArcSet arcs) {
+        heldArcs = heldArcs.without(arcs);
+        recentArcs = recentArcs.without(arcs);
+        currentArcs = currentArcs.without(arcs);
+    }
+
+    /** Forgets the missing keys outside {@link #heldArcs}, and gives up the arcs of those that exceed the limit. */
+    void trimMissingKeys() {
+        missingKeys.retainArcs(heldArcs);
+        removeArcs(missingKeys.pollDroppedArcs());
+    }
+
+    /** An arc whose keys do not fit into the answer is left out of it, and the sender asks again. */
+    StorageAnswer.Custody answerQuery(StorageQuery.GetCustody query, ListedKeys listedKeys) {
+        Set<Long> comparedLocations = Set.copyOf(query.comparedLocations());
+        ArcSet arcs = ArcSet.of(query.arcs()).intersect(heldArcs);
+        LongStream unseen = listedKeys.streamSavedLocations(
+                arcs,
+                holders -> holders.stream().filter(comparedLocations::contains).count() < 2);
+        LocationList list = LocationList.truncate(
+                LongStream.concat(missingKeys.streamLocations(arcs), unseen), StorageAnswer.Custody.MAX_LOCATION_COUNT);
+        return new StorageAnswer.Custody(
+                listFirstArcs(getCurrentArcs().without(list.omittedArcs())),
+                listFirstArcs(getRecentArcs().without(list.omittedArcs())),
+                listFirstArcs(heldArcs.without(list.omittedArcs())),
+                list.locations());
+    }
+
+    /** The lowest of some locations, and an arc that contains the others. */
+    private record LocationList(List<Long> locations, ArcSet omittedArcs) {
+        static LocationList truncate(LongStream locations, int maxCount) {
+            long[] sorted = locations.sorted().toArray();
+            return new LocationList(
+                    Arrays.stream(sorted).limit(maxCount).boxed().toList(),
+                    sorted.length <= maxCount
+                            ? ArcSet.EMPTY
+                            : ArcSet.of(Arc.between(sorted[maxCount], sorted[sorted.length - 1])));
+        }
+    }
+
+    /** As many of the arcs as fit into a message. */
+    static List<Arc> listFirstArcs(ArcSet arcs) {
+        return arcs.listArcs().stream()
+                .limit(StorageQuery.GetCustody.MAX_ARC_COUNT)
+                .toList();
+    }
+}

@@ -1,0 +1,354 @@
+package org.zinder.zircon.core.ring;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.link.Dialer;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.message.QuorumNotice;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.RosterPhase;
+import org.zinder.zircon.core.model.SavedEvidence;
+import org.zinder.zircon.core.support.Alarm;
+import org.zinder.zircon.core.support.Backoff;
+
+/**
+ * Decides whether a ring node is in the main part of the network: it has the quorum of its {@link Roster}, or two peers
+ * sponsor it. New nodes can raise a node count, but cannot replace a missing member ({@code no-false-not-found}).
+ */
+final class Quorum {
+    /** {@link Roster#CHANGE_TICK_COUNT} ticks outlast the link timeouts that reveal a partition. A pause is one tick. */
+    private static final Duration TICK_INTERVAL = Duration.ofSeconds(5);
+
+    private static final Duration UPDATE_DELAY = Duration.ofMillis(100);
+    private static final Duration MIN_PROBE_INTERVAL = Duration.ofSeconds(5);
+
+    /** One liar is not enough. */
+    private static final int SPONSOR_COUNT = 2;
+
+    /**
+     * A peer that has just changed sides claims the quorum until its links time out. So a node that was cut off for this
+     * long believes its sponsors only after as long again.
+     */
+    private static final long SPONSOR_DELAY_NANOS =
+            Link.KEEPALIVE_INTERVAL.plus(Link.SILENCE_TIMEOUT.multipliedBy(2)).toNanos();
+
+    private static final int MAX_DIALS_PER_ROUND = 24;
+
+    /** A stated node count that arrives sooner after the start may be an old one, which the node had missed. */
+    private static final long MIN_REFOUNDING_UPTIME_NANOS =
+            Duration.ofMinutes(1).toNanos();
+
+    private final Host host;
+    private final PeerTable peers;
+    private final Dialer dialer;
+    private final int replicaCount;
+    private final BooleanSupplier passesSizeTest;
+    private final Predicate<NodeId> isAlive;
+    private final Runnable changeListener;
+    private final Roster roster;
+    private final RosterPoll poll;
+    private final Alarm updateAlarm;
+    private final Alarm tickAlarm;
+    private final Alarm probeAlarm;
+    private final Alarm dialAlarm;
+    private final Backoff dialBackoff;
+    private final long startedAtNanos;
+    private RosterPhase phase;
+    private int epoch;
+    private QuorumNotice notice;
+    private boolean mayFound = true;
+    private boolean hasQuorum;
+    private boolean sponsored;
+    private boolean observedSizeTest;
+    private boolean dialing;
+    private int intactTickCount;
+    private int revision;
+    private long nextProbeNanos;
+    private long cutOffSinceNanos = Long.MAX_VALUE;
+    private long sponsoredSinceNanos = Long.MAX_VALUE;
+    private int absenceCount;
+
+    /** The peers that already had the quorum when they linked to this node, since it was last intact. */
+    private final Set<NodeId> continuingIds = new HashSet<>(0);
+
+    /** {@code isAlive} accepts the nodes that others reach, and {@code changeListener} runs after a change of a getter. */
+    Quorum(
+            Host host,
+            PeerTable peers,
+            Dialer dialer,
+            int replicaCount,
+            SavedEvidence.Roster saved,
+            BooleanSupplier passesSizeTest,
+            Predicate<NodeId> isAlive,
+            Runnable changeListener) {
+        this.host = host;
+        this.peers = peers;
+        this.dialer = dialer;
+        this.replicaCount = replicaCount;
+        this.passesSizeTest = passesSizeTest;
+        this.isAlive = isAlive;
+        this.changeListener = changeListener;
+        this.roster = new Roster(peers, saved);
+        this.poll = new RosterPoll(roster);
+        this.phase = saved.phase();
+        this.epoch = saved.epoch();
+        this.notice = new QuorumNotice(phase, epoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
+        this.updateAlarm = new Alarm(host.scheduler(), this::update);
+        this.tickAlarm = new Alarm(host.scheduler(), this::advanceTick);
+        this.probeAlarm = new Alarm(host.scheduler(), this::probeLinks);
+        this.dialAlarm = new Alarm(host.scheduler(), this::dialMembers);
+        this.dialBackoff = new Backoff(Duration.ofSeconds(4), Duration.ofMinutes(2), host.random());
+        this.startedAtNanos = host.scheduler().getNanoTime();
+    }
+
+    RosterPhase getPhase() {
+        return phase;
+    }
+
+    /** Increases with each change of {@link #getSavedRoster}, apart from the members' addresses. */
+    int getRevision() {
+        return revision;
+    }
+
+    SavedEvidence.Roster getSavedRoster() {
+        return new SavedEvidence.Roster(phase, epoch, roster.listMembers(true), roster.listMembers(false));
+    }
+
+    /** The quorum rests on the size tests of many voters, so it outweighs an error of this node's own. */
+    boolean isIntact() {
+        return switch (phase) {
+            case NEW -> mayFound && passesSizeTest.getAsBoolean();
+            case FOUNDING -> passesSizeTest.getAsBoolean();
+            case JOINING, ESTABLISHED -> hasQuorum || (sponsored && passesSizeTest.getAsBoolean());
+        };
+    }
+
+    /** A bulletin proves that the network exists. If it states a node count, the absent members are gone for good. */
+    void applyBulletin(Bulletin bulletin) {
+        int statedEpoch = bulletin.statedSize().epoch();
+        mayFound = statedEpoch == bulletin.sequence();
+        if (statedEpoch > epoch) {
+            epoch = statedEpoch;
+            revision++;
+            if (phase == RosterPhase.ESTABLISHED
+                    || (phase == RosterPhase.JOINING
+                            && host.scheduler().getNanoTime() - startedAtNanos > MIN_REFOUNDING_UPTIME_NANOS)) {
+                phase = RosterPhase.FOUNDING;
+                intactTickCount = 0;
+                roster.removeAllMembers();
+            }
+        }
+        update();
+    }
+
+    void onPeerChanged(Peer peer) {
+        if (!peers.isOnRing()) {
+            return;
+        }
+        if (roster.updateLink(peer)) {
+            poll.onMemberLost();
+            probeAlarm.runWithin(nextProbeNanos - host.scheduler().getNanoTime());
+        }
+        peer.sendQuorumNoticeIfChanged(notice);
+        if (phase == RosterPhase.NEW
+                && peer.isOnRing()
+                && peer.getQuorumNotice() instanceof QuorumNotice received
+                && received.hasHistory()) {
+            update();
+        } else {
+            updateAlarm.runWithin(UPDATE_DELAY);
+        }
+    }
+
+    void onNotice(Peer peer) {
+        if (peer.hasInitialQuorumNotice()
+                && peer.getQuorumNotice() instanceof QuorumNotice received
+                && received.level() == QuorumNotice.QUORUM_LEVEL
+                && !isIntact()
+                && continuingIds.size() < SPONSOR_COUNT
+                && continuingIds.add(peer.getMember().id())
+                && continuingIds.size() == SPONSOR_COUNT) {
+            absenceCount++;
+            changeListener.run();
+        }
+        onPeerChanged(peer);
+    }
+
+    int getAbsenceCount() {
+        return absenceCount;
+    }
+
+    void confirmQuorum(boolean hasSilentNode, Consumer<Boolean> callback) {
+        poll.confirmQuorum(hasSilentNode, callback);
+    }
+
+    void onReachabilityChanged() {
+        List.copyOf(peers.getPeers()).forEach(this::onPeerChanged);
+    }
+
+    void onSizeChanged() {
+        if (passesSizeTest.getAsBoolean() != observedSizeTest) {
+            updateAlarm.runWithin(0);
+        }
+    }
+
+    private void update() {
+        if (!peers.isOnRing()) {
+            hasQuorum = false;
+            sponsored = false;
+            return;
+        }
+        boolean wasIntact = isIntact();
+        int previousRevision = revision;
+        observedSizeTest = passesSizeTest.getAsBoolean();
+        List<QuorumNotice> received = peers.getPeers().stream()
+                .filter(Peer::isOnRing)
+                .map(Peer::getQuorumNotice)
+                .filter(Objects::nonNull)
+                .toList();
+        setPhase(selectPhase(received));
+        int level = phase == RosterPhase.ESTABLISHED ? roster.computeLevel(observedSizeTest) : 0;
+        int sponsorDistance = received.stream()
+                .mapToInt(QuorumNotice::sponsorDistance)
+                .sorted()
+                .skip(SPONSOR_COUNT - 1)
+                .findFirst()
+                .orElse(QuorumNotice.NO_SPONSOR_DISTANCE);
+        hasQuorum = level == QuorumNotice.QUORUM_LEVEL;
+        updateSponsorship(sponsorDistance < QuorumNotice.NO_SPONSOR_DISTANCE, !received.isEmpty());
+        int ownDistance = hasQuorum ? 0 : Math.min(sponsorDistance + 1, QuorumNotice.NO_SPONSOR_DISTANCE);
+        QuorumNotice current = observedSizeTest
+                ? new QuorumNotice(phase, epoch, level, ownDistance)
+                : new QuorumNotice(phase, epoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
+        notice = current;
+        peers.getPeers().forEach(peer -> peer.sendQuorumNoticeIfChanged(current));
+        maintainRoster();
+        if (isIntact() != wasIntact || revision != previousRevision) {
+            changeListener.run();
+        }
+    }
+
+    /** Founders ignore a single peer's history, since the first of them to have a roster cannot sponsor the others. */
+    private RosterPhase selectPhase(List<QuorumNotice> received) {
+        return switch (phase) {
+            case NEW -> {
+                if (received.stream().anyMatch(QuorumNotice::hasHistory)) {
+                    yield RosterPhase.JOINING;
+                }
+                yield received.size() + 1 >= replicaCount && isIntact() ? RosterPhase.FOUNDING : phase;
+            }
+            case FOUNDING -> {
+                long establishedCount = received.stream()
+                        .filter(peer -> peer.phase() == RosterPhase.ESTABLISHED && peer.epoch() >= epoch)
+                        .count();
+                if (establishedCount < SPONSOR_COUNT && roster.hasEnoughLinks()) {
+                    yield phase;
+                }
+                yield roster.isEmpty() ? RosterPhase.JOINING : RosterPhase.ESTABLISHED;
+            }
+            case JOINING, ESTABLISHED -> phase;
+        };
+    }
+
+    private void updateSponsorship(boolean hasSponsors, boolean hasPeers) {
+        long nowNanos = host.scheduler().getNanoTime();
+        sponsoredSinceNanos = hasSponsors ? Math.min(sponsoredSinceNanos, nowNanos) : Long.MAX_VALUE;
+        boolean delayed = hasSponsors
+                && cutOffSinceNanos <= sponsoredSinceNanos - SPONSOR_DELAY_NANOS
+                && nowNanos - sponsoredSinceNanos < SPONSOR_DELAY_NANOS;
+        sponsored = hasSponsors && (hasQuorum || !delayed);
+        if (delayed) {
+            updateAlarm.runWithin(sponsoredSinceNanos + SPONSOR_DELAY_NANOS - nowNanos);
+        }
+        cutOffSinceNanos = isIntact() || !hasPeers ? Long.MAX_VALUE : Math.min(cutOffSinceNanos, nowNanos);
+        if (isIntact()) {
+            continuingIds.clear();
+        }
+    }
+
+    private void setPhase(RosterPhase current) {
+        revision += current == phase ? 0 : 1;
+        phase = current;
+    }
+
+    private void maintainRoster() {
+        if (phase != RosterPhase.NEW && isIntact()) {
+            dialAlarm.cancel();
+            dialing = false;
+            dialBackoff.reset();
+            roster.addRoutingPeers();
+            if (phase != RosterPhase.ESTABLISHED || !roster.isStable()) {
+                tickAlarm.runWithin(TICK_INTERVAL);
+            }
+        } else {
+            tickAlarm.cancel();
+            intactTickCount = 0;
+            roster.resetTicks();
+            if (!dialing) {
+                scheduleDials();
+            }
+        }
+        revision += roster.pollChanged() ? 1 : 0;
+    }
+
+    private void advanceTick() {
+        update();
+        if (phase == RosterPhase.NEW || !peers.isOnRing() || !isIntact()) {
+            return;
+        }
+        roster.advanceTick(isAlive);
+        if (phase != RosterPhase.ESTABLISHED && ++intactTickCount >= Roster.CHANGE_TICK_COUNT) {
+            setPhase(RosterPhase.ESTABLISHED);
+            update();
+            changeListener.run();
+        } else {
+            update();
+        }
+    }
+
+    /** An idle routing link takes a minute to time out, and one with a message in flight a few seconds. */
+    private void probeLinks() {
+        nextProbeNanos = host.scheduler().getNanoTime() + MIN_PROBE_INTERVAL.toNanos();
+        if (peers.isOnRing()) {
+            peers.getPeers().forEach(peer -> peer.sendQuorumNotice(notice));
+        }
+    }
+
+    private void scheduleDials() {
+        dialing = true;
+        dialAlarm.runWithin(dialBackoff.nextDelay());
+    }
+
+    /** After a restart the routing links are drawn anew, so they may miss the members that are back. */
+    private void dialMembers() {
+        List<Contact> unlinked = new ArrayList<>(roster.listUnlinkedMembers());
+        if (!peers.isOnRing() || unlinked.isEmpty()) {
+            dialing = false;
+            return;
+        }
+        Collections.shuffle(unlinked, host.random());
+        unlinked.stream()
+                .filter(dialer::isDialable)
+                .limit(MAX_DIALS_PER_ROUND)
+                .takeWhile(_ -> dialer.hasOptionalBudget())
+                .forEach(contact -> dialer.connect(contact, peer -> {
+                    if (peer != null) {
+                        dialBackoff.reset();
+                    }
+                }));
+        scheduleDials();
+    }
+}

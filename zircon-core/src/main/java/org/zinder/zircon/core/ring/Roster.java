@@ -1,0 +1,213 @@
+package org.zinder.zircon.core.ring;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.message.QuorumNotice;
+import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.SavedEvidence;
+
+/**
+ * The members by which a node recognizes the main part of the network: its recent routing peers. It holds their links,
+ * so that a missing link means a missing member. An addition counts at once, and a removal only after {@link
+ * #CHANGE_TICK_COUNT} ticks, so every change has the quorum both with and without it.
+ */
+final class Roster {
+    /** The consecutive ticks of an intact node that confirm a change. */
+    static final int CHANGE_TICK_COUNT = 7;
+
+    /** Above the share that either side of an even split has. The higher levels need a plain majority. */
+    private static final double MIN_LINKED_SHARE = 0.6;
+
+    private static final int MAX_MEMBER_COUNT = 256;
+
+    /** Linked voters stay below this count, since the peers that displace them may be too new to vote. */
+    private static final int MIN_VOTER_COUNT = 16;
+
+    private final PeerTable peers;
+    private final Map<NodeId, Entry> entries = new LinkedHashMap<>(0);
+    private boolean changed;
+
+    private static final class Entry {
+        Contact contact;
+        boolean voter;
+
+        @Nullable
+        Peer heldPeer;
+
+        int presentTickCount;
+        int absentTickCount;
+
+        Entry(Contact contact, boolean voter) {
+            this.contact = contact;
+            this.voter = voter;
+        }
+
+        boolean isLinked() {
+            return heldPeer != null && heldPeer.isOnRing();
+        }
+
+        boolean isRoutable() {
+            return heldPeer != null && heldPeer.isRoutable();
+        }
+
+        int getLevel() {
+            return heldPeer != null && heldPeer.isOnRing() && heldPeer.getQuorumNotice() instanceof QuorumNotice notice
+                    ? notice.level()
+                    : 0;
+        }
+
+        void holdPeer(@Nullable Peer peer) {
+            if (heldPeer != null) {
+                heldPeer.addSpareHolds(-1);
+            }
+            heldPeer = peer;
+            if (peer != null) {
+                peer.addSpareHolds(1);
+                contact = peer.getContact();
+            }
+        }
+    }
+
+    Roster(PeerTable peers, SavedEvidence.Roster saved) {
+        this.peers = peers;
+        saved.voters().forEach(contact -> entries.put(contact.id(), new Entry(contact, true)));
+        saved.recentMembers().forEach(contact -> entries.put(contact.id(), new Entry(contact, false)));
+    }
+
+    List<Contact> listMembers(boolean voter) {
+        return listContacts(entry -> entry.voter == voter);
+    }
+
+    List<Contact> listUnlinkedMembers() {
+        return listContacts(entry -> !entry.isLinked());
+    }
+
+    /** Whether the members or their roles have changed since the previous call. */
+    boolean pollChanged() {
+        boolean wasChanged = changed;
+        changed = false;
+        return wasChanged;
+    }
+
+    /** Holds the link of {@code peer} if it is a member, or releases it. Returns whether a member was lost. */
+    boolean updateLink(Peer peer) {
+        Entry entry = entries.get(peer.getMember().id());
+        if (entry == null) {
+            return false;
+        }
+        if (peer.isOnRing() != peer.equals(entry.heldPeer)) {
+            entry.holdPeer(peer.isOnRing() ? peer : null);
+            return !peer.isOnRing();
+        }
+        return false;
+    }
+
+    void addRoutingPeers() {
+        for (Peer peer : peers.getRoutingTable().getPeers()) {
+            if (entries.size() < MAX_MEMBER_COUNT
+                    && peer.isOnRing()
+                    && !entries.containsKey(peer.getMember().id())) {
+                Entry entry = new Entry(peer.getContact(), false);
+                entries.put(peer.getMember().id(), entry);
+                entry.holdPeer(peer);
+                changed = true;
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    /** With this node, that many linked members exceed {@link #MIN_LINKED_SHARE}. */
+    int getMinLinkCount() {
+        return (int) (MIN_LINKED_SHARE * (entries.size() + 1));
+    }
+
+    List<Peer> listLinkedPeers() {
+        return entries.values().stream()
+                .filter(Entry::isLinked)
+                .map(entry -> Objects.requireNonNull(entry.heldPeer))
+                .toList();
+    }
+
+    boolean hasEnoughLinks() {
+        return listLinkedPeers().size() >= getMinLinkCount();
+    }
+
+    /** The level that the members give this node. {@code supportsSelf} is this node's own vote. */
+    int computeLevel(boolean supportsSelf) {
+        if (!hasEnoughLinks()) {
+            return 0;
+        }
+        List<Entry> voters =
+                entries.values().stream().filter(entry -> entry.voter).toList();
+        int level = 0;
+        while (level < QuorumNotice.QUORUM_LEVEL
+                && 2 * (countSupporters(voters, level) + (supportsSelf ? 1 : 0)) > voters.size() + 1) {
+            level++;
+        }
+        return level;
+    }
+
+    /** Promotes and removes the members whose change is confirmed. A member that {@code isAlive} accepts stays. */
+    void advanceTick(Predicate<NodeId> isAlive) {
+        long voterCount = entries.values().stream().filter(entry -> entry.voter).count();
+        for (Entry entry : List.copyOf(entries.values())) {
+            boolean present = entry.isRoutable() || isAlive.test(entry.contact.id());
+            entry.presentTickCount = present ? Math.min(entry.presentTickCount + 1, CHANGE_TICK_COUNT) : 0;
+            entry.absentTickCount = present ? 0 : Math.min(entry.absentTickCount + 1, CHANGE_TICK_COUNT);
+            if (!entry.voter
+                    && entry.presentTickCount == CHANGE_TICK_COUNT
+                    && entry.getLevel() == QuorumNotice.QUORUM_LEVEL) {
+                entry.voter = true;
+                changed = true;
+            } else if (entry.absentTickCount == CHANGE_TICK_COUNT
+                    && (!entry.voter || !entry.isLinked() || voterCount > MIN_VOTER_COUNT)) {
+                voterCount -= entry.voter ? 1 : 0;
+                entries.remove(entry.contact.id());
+                entry.holdPeer(null);
+                changed = true;
+            }
+        }
+    }
+
+    /** Whether a further tick could change nothing. */
+    boolean isStable() {
+        return entries.values().stream().allMatch(entry -> entry.voter && entry.isRoutable());
+    }
+
+    void resetTicks() {
+        for (Entry entry : entries.values()) {
+            entry.presentTickCount = 0;
+            entry.absentTickCount = 0;
+        }
+    }
+
+    void removeAllMembers() {
+        List<Entry> removed = List.copyOf(entries.values());
+        entries.clear();
+        removed.forEach(entry -> entry.holdPeer(null));
+        changed = true;
+    }
+
+    private List<Contact> listContacts(Predicate<Entry> predicate) {
+        return entries.values().stream()
+                .filter(predicate)
+                .map(entry -> entry.contact)
+                .toList();
+    }
+
+    private static long countSupporters(List<Entry> voters, int minLevel) {
+        return voters.stream()
+                .filter(entry -> entry.isLinked() && entry.getLevel() >= minLevel)
+                .count();
+    }
+}

@@ -1,0 +1,50 @@
+package org.zinder.zircon.node.runtime;
+
+import static org.zinder.zircon.node.runtime.FileStateStore.requireNonNegative;
+
+import java.util.List;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.RosterPhase;
+import org.zinder.zircon.core.model.SavedEvidence;
+import org.zinder.zircon.node.runtime.FileStateStore.StoredContact;
+
+/** The JSON form of {@link SavedEvidence}. */
+record StoredEvidence(
+        RosterPhase phase,
+        int epoch,
+        List<StoredContact> voters,
+        List<StoredContact> recentMembers,
+        List<Arc> custodyArcs,
+        List<Arc> recentArcs,
+        List<Long> missingLocations,
+        Extent retainedExtent,
+        boolean adopting) {
+    static StoredEvidence from(SavedEvidence evidence) {
+        SavedEvidence.Roster roster = evidence.roster();
+        SavedEvidence.Custody custody = evidence.custody();
+        return new StoredEvidence(
+                roster.phase(),
+                roster.epoch(),
+                roster.voters().stream().map(StoredContact::from).toList(),
+                roster.recentMembers().stream().map(StoredContact::from).toList(),
+                custody.arcs(),
+                custody.recentArcs(),
+                custody.missingLocations(),
+                custody.retainedExtent(),
+                custody.adopting());
+    }
+
+    SavedEvidence toSavedEvidence() {
+        if (!retainedExtent.contains(Extent.NONE)) {
+            throw new IllegalArgumentException("retainedExtent must not be negative, got " + retainedExtent);
+        }
+        return new SavedEvidence(
+                new SavedEvidence.Roster(
+                        phase,
+                        requireNonNegative("epoch", epoch),
+                        voters.stream().map(StoredContact::toContact).toList(),
+                        recentMembers.stream().map(StoredContact::toContact).toList()),
+                new SavedEvidence.Custody(custodyArcs, recentArcs, missingLocations, retainedExtent, adopting));
+    }
+}

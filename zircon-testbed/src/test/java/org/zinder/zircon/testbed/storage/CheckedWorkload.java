@@ -1,0 +1,169 @@
+package org.zinder.zircon.testbed.storage;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.client.InsertResult;
+import org.zinder.zircon.core.file.FileKey;
+import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.core.name.NamePublisher;
+import org.zinder.zircon.core.name.NameRecord;
+import org.zinder.zircon.core.name.NameResolver;
+import org.zinder.zircon.core.name.NameResult;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** Saves and reads chunks and names on both sides of a partition, and records each answer that breaks a promise. */
+final class CheckedWorkload {
+    private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(2);
+    private static final int RECENT_KEY_COUNT = 12;
+
+    final List<String> violations = new ArrayList<>();
+    private final Archive archive;
+    private final SimulatedNetwork network;
+    private final List<Name> names = IntStream.range(0, 3)
+            .mapToObj(index -> new Name(NameKey.generate(new Random(index)), new TreeMap<>()))
+            .toList();
+
+    private record Name(NameKey key, NavigableMap<Long, FileLink> acknowledgedLinks) {}
+
+    CheckedWorkload(Archive archive) {
+        this.archive = archive;
+        this.network = archive.network;
+    }
+
+    void runFor(Duration duration) {
+        for (long round = duration.dividedBy(REQUEST_INTERVAL); round > 0; round--) {
+            startRequests(true);
+            startRequests(false);
+            network.runFor(REQUEST_INTERVAL);
+        }
+    }
+
+    /** The kinds of ordinary work that the network refuses now. */
+    List<String> listRefusals() {
+        List<String> refusals = new ArrayList<>();
+        for (ChunkKey key : List.copyOf(archive.keys)) {
+            drawSession().fetch(key, Urgency.INTERACTIVE, result -> {
+                checkFetch(key, result);
+                if (!(result instanceof FetchResult.Found)) {
+                    refusals.add("saved chunk");
+                }
+            });
+            network.runFor(Duration.ofMillis(60));
+        }
+        for (int index = 0; index < 40; index++) {
+            if (!FetchResult.NOT_FOUND.equals(
+                    network.fetch(archive.drawNode(), archive.createChunk().getKey()))) {
+                refusals.add("absent key");
+            }
+        }
+        if (!archive.drawNodes(5).stream().allMatch(archive::insertChunk)) {
+            refusals.add("insert");
+        }
+        for (Name name : names) {
+            if (network.<NameResult>runRequest(callback -> resolveName(drawSession(), name, callback))
+                    == NameResult.Failure.RETRY_LATER) {
+                refusals.add("name");
+            }
+        }
+        return refusals;
+    }
+
+    private ChunkSession drawSession() {
+        return archive.drawNode().getProtocolNode().getSharedSession();
+    }
+
+    private void startRequests(boolean cutOff) {
+        List<SimulatedNode> nodes = network.getRunningNodes().stream()
+                .filter(node -> network.isCutOff(node) == cutOff)
+                .toList();
+        if (nodes.isEmpty()) {
+            return;
+        }
+        ChunkSession session = drawElement(nodes).getProtocolNode().getSharedSession();
+        Chunk chunk = archive.createChunk();
+        session.insert(chunk, result -> {
+            if (result == InsertResult.SAVED) {
+                archive.keys.add(chunk.getKey());
+            }
+        });
+        List<ChunkKey> recentKeys = archive.keys.subList(archive.keys.size() - RECENT_KEY_COUNT, archive.keys.size());
+        for (ChunkKey key : List.of(
+                drawElement(archive.keys),
+                drawElement(archive.keys),
+                drawElement(recentKeys),
+                drawElement(recentKeys))) {
+            session.fetch(key, Urgency.INTERACTIVE, result -> checkFetch(key, result));
+        }
+        resolveName(session, drawElement(names), _ -> {});
+        if (network.getRandom().nextInt(8) == 0) {
+            publishEdition(session, drawElement(names));
+        }
+    }
+
+    private void checkFetch(ChunkKey key, FetchResult result) {
+        if (result instanceof FetchResult.NotFound) {
+            addViolation(
+                    "the saved chunk " + archive.keys.indexOf(key) + " of " + archive.keys.size() + " is not found");
+        }
+    }
+
+    private void resolveName(ChunkSession session, Name name, Consumer<NameResult> callback) {
+        long minNumber = name.acknowledgedLinks().isEmpty()
+                ? 0
+                : name.acknowledgedLinks().lastKey();
+        NameResolver.resolveName(session, Urgency.INTERACTIVE, name.key().getLink(), null, result -> {
+            if (result instanceof NameResult.Success(NameRecord record)) {
+                FileLink link = record.edition().link();
+                if (record.getNumber() < minNumber
+                        || (record.getNumber() == minNumber
+                                && !link.equals(name.acknowledgedLinks().get(minNumber)))) {
+                    addViolation("edition " + record.getNumber() + " is resolved in place of the acknowledged edition "
+                            + minNumber);
+                }
+            } else if (result == NameResult.Failure.NOT_FOUND && minNumber > 0) {
+                addViolation("a name with edition " + minNumber + " is not found");
+            }
+            callback.accept(result);
+        });
+    }
+
+    private void publishEdition(ChunkSession session, Name name) {
+        FileLink content = new FileLink(archive.createChunk().getKey(), new FileKey(0, 0, 0, 0));
+        NamePublisher publisher = new NamePublisher(
+                network.getRandom().split(), new NamePublisher.Request(name.key(), content, _ -> true));
+        Consumer<NameResult> recorder = result -> {
+            if (result instanceof NameResult.Success(NameRecord record)
+                    && name.acknowledgedLinks().put(record.getNumber(), content) != null) {
+                addViolation("edition " + record.getNumber() + " is acknowledged twice");
+            }
+        };
+        // Only a second attempt overrides the claim of a publisher that has failed.
+        publisher.startAttempt(session, recorder.andThen(result -> {
+            if (result == NameResult.Failure.CONTENDED) {
+                publisher.startAttempt(session, recorder);
+            }
+        }));
+    }
+
+    private void addViolation(String description) {
+        violations.add(
+                description + " at " + Duration.ofNanos(network.getNanoTime()).toSeconds() + " s");
+    }
+
+    private <T> T drawElement(List<T> elements) {
+        return elements.get(network.getRandom().nextInt(elements.size()));
+    }
+}
