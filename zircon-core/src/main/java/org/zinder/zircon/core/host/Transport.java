@@ -2,6 +2,7 @@ package org.zinder.zircon.core.host;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +47,17 @@ public interface Transport {
     /** The configured or measured upload capacity. */
     int getUplinkBytesPerSecond();
 
+    /** The rate at which this node receives, while its downlink is too slow for what its peers send. */
+    default OptionalInt getCongestedDownlinkBytesPerSecond() {
+        return OptionalInt.empty();
+    }
+
     /** The time that the uplink needs for the queued {@link TrafficClass#FETCH} chunks of all links. */
     long getQueueDelayNanos();
 
     /**
-     * The longest time that events have waited for the processor in the last seconds. It lengthens timeouts, and slows
-     * the work that can wait, since each further handshake or duplicate request adds to it.
+     * The longest time that events have waited for the processor or a congested line in the last seconds. It lengthens
+     * timeouts, and slows the work that can wait, since each further handshake or duplicate request adds to it.
      */
     default long getLagNanos() {
         return 0;

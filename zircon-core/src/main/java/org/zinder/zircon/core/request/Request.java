@@ -35,6 +35,7 @@ final class Request implements Cancellable {
     int refusalCount;
     long firstRefusalAtNanos;
     long retryAtNanos;
+    long downlinkCongestedAtNanos;
 
     private final BiConsumer<Answer, ColorSet> callback;
     private final Set<Peer> triedGuards = new HashSet<>(2);

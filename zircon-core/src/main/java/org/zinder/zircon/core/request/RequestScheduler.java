@@ -123,7 +123,12 @@ public final class RequestScheduler {
 
     /** Fails the requests that have timed out, and queues those that no tunnel carries. */
     private void updateRequests(long nowNanos) {
+        boolean downlinkCongested =
+                host.transport().getCongestedDownlinkBytesPerSecond().isPresent();
         for (Request request : List.copyOf(requests)) {
+            if (downlinkCongested) {
+                TimeoutPolicy.recordDownlinkCongestion(request, nowNanos);
+            }
             if (nowNanos >= TimeoutPolicy.getDeadlineNanos(request)) {
                 request.fail();
             }
@@ -149,8 +154,7 @@ public final class RequestScheduler {
                 .map(tunnel -> tables.computeIfAbsent(tunnel, _ -> new RequestTable(host, tunnel, tableListener)))
                 .toList();
         Forecast forecast = new Forecast(tables.values(), downlink, nowNanos);
-        TunnelSelector selector =
-                new TunnelSelector(usable, forecast, host.transport().getUplinkBytesPerSecond());
+        TunnelSelector selector = new TunnelSelector(usable, forecast, host.transport());
         HedgePolicy.Sender sender = (request, latestNanos) -> {
             TunnelSelector.Choice choice = selector.selectTunnel(request);
             if (choice == null || choice.finishAtNanos() > latestNanos) {

@@ -10,6 +10,9 @@ final class TimeoutPolicy {
     /** It also fails when the network has refused it for this long, whatever the progress of others. */
     private static final long REFUSAL_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
+    /** The chunks that guards can no longer withdraw take a downlink of 256 kbit/s about this long. */
+    private static final long MAX_DOWNLINK_WAIT_NANOS = Duration.ofMinutes(2).toNanos();
+
     private static final long FIRST_RETRY_DELAY_NANOS = Duration.ofMillis(50).toNanos();
     private static final int MAX_RETRY_DOUBLINGS = 4;
 
@@ -24,10 +27,19 @@ final class TimeoutPolicy {
         }
         int factor = getDelayFactor(request);
         long deadlineNanos =
-                Math.max(request.submittedAtNanos, request.owner.progressAtNanos) + factor * PROGRESS_TIMEOUT_NANOS;
+                Math.max(getProgressNanos(request), request.downlinkCongestedAtNanos) + factor * PROGRESS_TIMEOUT_NANOS;
         return request.refusalCount > 0 && request.openAttempts.isEmpty()
                 ? Math.min(deadlineNanos, request.firstRefusalAtNanos + factor * REFUSAL_TIMEOUT_NANOS)
                 : deadlineNanos;
+    }
+
+    /** The progress timeout does not run while the answer may be queued behind other chunks. */
+    static void recordDownlinkCongestion(Request request, long nowNanos) {
+        request.downlinkCongestedAtNanos = Math.min(nowNanos, getProgressNanos(request) + MAX_DOWNLINK_WAIT_NANOS);
+    }
+
+    private static long getProgressNanos(Request request) {
+        return Math.max(request.submittedAtNanos, request.owner.progressAtNanos);
     }
 
     static long getRetryDelayNanos(Request request) {

@@ -2,8 +2,10 @@ package org.zinder.zircon.core.request;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SequencedCollection;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.tunnel.Tunnel;
 import org.zinder.zircon.core.tunnel.TunnelPool;
@@ -33,6 +35,11 @@ final class TunnelSelector {
 
     private static final int MIN_UPLOAD_COUNT = 2;
 
+    /** The open fetches take a congested downlink at most this long, but each guard may always have one. */
+    private static final long MAX_DOWNLOAD_NANOS = Duration.ofSeconds(4).toNanos();
+
+    private static final int MIN_DOWNLOAD_COUNT = 6;
+
     /** Makes a tunnel that the request has tried, or that is late, the last resort. */
     private static final long AVOIDANCE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -42,15 +49,22 @@ final class TunnelSelector {
     private final Forecast forecast;
     private final long uploadNanosPerChunk;
     private final long maxUploadCount;
+    private final boolean downlinkCongested;
+    private final long maxDownloadCount;
 
     /** {@code readyAtNanos} is as in {@link Attempt}. */
     record Choice(RequestTable table, long readyAtNanos, long finishAtNanos) {}
 
     /** {@code tables} are those of the usable tunnels. */
-    TunnelSelector(List<RequestTable> tables, Forecast forecast, int uplinkBytesPerSecond) {
+    TunnelSelector(List<RequestTable> tables, Forecast forecast, Transport transport) {
         this.tables = tables;
         this.forecast = forecast;
-        this.uploadNanosPerChunk = LatencyEstimator.getChunkNanos(uplinkBytesPerSecond);
+        this.uploadNanosPerChunk = LatencyEstimator.getChunkNanos(transport.getUplinkBytesPerSecond());
+        OptionalInt downlinkBytesPerSecond = transport.getCongestedDownlinkBytesPerSecond();
+        this.downlinkCongested = downlinkBytesPerSecond.isPresent();
+        this.maxDownloadCount = Math.max(
+                MIN_DOWNLOAD_COUNT,
+                MAX_DOWNLOAD_NANOS / LatencyEstimator.getChunkNanos(downlinkBytesPerSecond.orElse(0)));
         this.maxUploadCount = Math.max(MIN_UPLOAD_COUNT, MAX_UPLOAD_NANOS / uploadNanosPerChunk);
     }
 
@@ -62,6 +76,12 @@ final class TunnelSelector {
                                 .mapToInt(RequestTable::getUnacknowledgedInsertCount)
                                 .sum()
                         >= maxUploadCount) {
+            return null;
+        }
+        if (downlinkCongested
+                && request.hasKind(RequestPlan.Kind.FETCH)
+                && !request.isUrgent()
+                && !fitsDownlink(request)) {
             return null;
         }
         Choice best = null;
@@ -86,6 +106,13 @@ final class TunnelSelector {
             }
         }
         return best;
+    }
+
+    /** A duplicate would wait in the same queue as its original, so it is sent only once that queue must have drained. */
+    private boolean fitsDownlink(Request request) {
+        return tables.stream().mapToInt(table -> table.getFetches().size()).sum() < maxDownloadCount
+                && (request.needsAttempt()
+                        || forecast.nowNanos - request.openAttempts.getLast().sentAtNanos > 2 * MAX_DOWNLOAD_NANOS);
     }
 
     private List<RequestTable> listCandidates(Request request) {

@@ -7,13 +7,16 @@ import org.jspecify.annotations.Nullable;
  * The protocol versions and optional features that a node implements. Both ends of a link send theirs first. An exit
  * sends its own to the reader, who sends it none, because the list would fingerprint her.
  *
- * @param features one bit for each optional feature; version 2 assigns none yet
+ * @param features one bit for each optional feature
  */
 public record Hello(int minVersion, int maxVersion, long features) {
     public static final int SIZE_BYTES = 2 + Long.BYTES;
 
+    /** The node reports on request how many datagrams of a link have arrived. */
+    public static final long DELIVERY_REPORTS_FEATURE = 1;
+
     /** What this program implements. */
-    public static final Hello LOCAL = new Hello(2, 2, 0);
+    public static final Hello LOCAL = new Hello(2, 2, DELIVERY_REPORTS_FEATURE);
 
     /** Ignores any bytes after the known fields. Throws {@link MalformedMessageException}. */
     public static Hello decode(ByteBuffer buffer) {

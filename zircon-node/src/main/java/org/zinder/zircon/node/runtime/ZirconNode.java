@@ -78,7 +78,7 @@ public final class ZirconNode implements AutoCloseable {
                 protocol::getSharedSession,
                 cryptography::hasCurrentStampKey,
                 transport::wasPausedWithin,
-                transport::getLagNanos);
+                transport::getEventLoopLagNanos);
 
         ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), files.apiToken()));
         resources.push(this::stopProtocol);

@@ -26,6 +26,10 @@ final class CapacitySamples {
         }
     }
 
+    void clear() {
+        samples.clear();
+    }
+
     /** Whether more samples are unlikely to change the estimate. */
     boolean isConfirmed() {
         return isMajority(findLargestCluster(), CONFIRMED_CLUSTER_SIZE);

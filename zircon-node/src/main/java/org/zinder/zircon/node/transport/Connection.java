@@ -18,7 +18,7 @@ import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.TrafficSource;
 
 /** One QUIC connection, from the start of its handshake to its close. It is open once the peer's hello has arrived. */
-final class Connection {
+final class Connection implements DeliveryTracker.Owner {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
     /** A link this short does not cross a home uplink, and a retransmission on it costs almost nothing. */
@@ -36,6 +36,8 @@ final class Connection {
     final Liveness liveness;
     final ReceiveMeter receiveMeter = new ReceiveMeter();
     final RedundancyState redundancy = new RedundancyState();
+    final CongestionController congestion = new CongestionController(System::nanoTime, this::getRoundTripNanos);
+    final DeliveryTracker delivery;
 
     private final EventLoop eventLoop;
     private final long id;
@@ -56,6 +58,7 @@ final class Connection {
     Connection(EventLoop eventLoop, long id, InetSocketAddress remoteAddress) {
         this.eventLoop = eventLoop;
         this.id = id;
+        this.delivery = new DeliveryTracker(this, eventLoop, congestion);
         this.liveness = new Liveness(System.nanoTime(), ConnectionIds.isDialer(id));
         this.remoteAddress = remoteAddress;
         this.handshakeTimeout = eventLoop.schedule(
@@ -100,7 +103,8 @@ final class Connection {
      * Closes the channel and runs the close listener. Both happen in a later task: the caller may be inside a native
      * call on this connection, and a link's owner does not expect callbacks from within its own calls.
      */
-    void close(String reason) {
+    @Override
+    public void close(String reason) {
         if (isClosed()) {
             return;
         }
@@ -126,10 +130,21 @@ final class Connection {
     }
 
     void recordWrite() {
-        long nowNanos = System.nanoTime();
-        liveness.recordSend(nowNanos);
+        liveness.recordSend(System.nanoTime());
+        refreshRoundTripIfDue();
+    }
 
-        if (nowNanos - roundTripRefreshNanos > ROUND_TRIP_REFRESH_NANOS) {
+    /** Returns false if the datagram exceeds the rate limit. */
+    boolean tryAdmitDatagram(int sizeBytes) {
+        if (sizeBytes >= CongestionController.MIN_FULL_DATAGRAM_BYTES) {
+            // Retransmissions follow no write, and must start the limit too.
+            refreshRoundTripIfDue();
+        }
+        return congestion.tryAdmitDatagram(sizeBytes);
+    }
+
+    private void refreshRoundTripIfDue() {
+        if (System.nanoTime() - roundTripRefreshNanos > ROUND_TRIP_REFRESH_NANOS) {
             refreshRoundTrip();
         }
     }
@@ -144,7 +159,8 @@ final class Connection {
         sendFrame(new DatagramFrame.Keepalive());
     }
 
-    void sendFrame(DatagramFrame frame) {
+    @Override
+    public void sendFrame(DatagramFrame frame) {
         sendFrames(List.of(frame));
     }
 
@@ -158,7 +174,7 @@ final class Connection {
         }
     }
 
-    /** Copies QUIC's estimate, which costs a native call, if a datagram has arrived since the last copy. */
+    /** Copies QUIC's estimate and loss counters, which costs a native call, if a datagram has arrived since the last copy. */
     void refreshRoundTrip() {
         if (!isRoundTripStale || !isOpen() || channel == null) {
             return;
@@ -176,6 +192,7 @@ final class Connection {
         }
         roundTripNanos = path.rtt();
         isLocal |= roundTripNanos < MAX_LOCAL_ROUND_TRIP_NANOS;
+        delivery.recordStatistics(path);
     }
 
     /** Counts the packets that QUIC has authenticated. This costs a native call. */
@@ -249,7 +266,8 @@ final class Connection {
         return state == State.HANDSHAKING;
     }
 
-    boolean isOpen() {
+    @Override
+    public boolean isOpen() {
         return state == State.OPEN;
     }
 
@@ -257,7 +275,8 @@ final class Connection {
         return state == State.CLOSED;
     }
 
-    boolean isLocal() {
+    @Override
+    public boolean isLocal() {
         return isLocal;
     }
 

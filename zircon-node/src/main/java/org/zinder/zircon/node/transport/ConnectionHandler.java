@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
     private final HandshakeListener handshakeListener;
     private final PacketTrain train = new PacketTrain();
     private @Nullable StreamPool streams;
+    private @Nullable Future<?> trainTimeout;
     private Consumer<Message> receiver = _ -> {};
 
     ConnectionHandler(
@@ -71,6 +74,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
         if (negotiated == null) {
             connection.close("the peer's " + remote + " has no version in common with " + Hello.LOCAL);
         } else if (connection.isHandshaking() && streams != null) {
+            connection.delivery.setEnabled((negotiated.features() & Hello.DELIVERY_REPORTS_FEATURE) != 0);
             connection.markOpen();
             connection.setCloseListener(() -> {});
             receiver = handshakeListener.onOpened(streams, negotiated);
@@ -99,6 +103,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
         switch (DatagramFrame.decode(frame)) {
             case null -> {}
             case DatagramFrame.Keepalive() -> connection.recordKeepalive();
+            case DatagramFrame.DeliveryQuery query -> connection.delivery.handleQuery(query);
+            case DatagramFrame.DeliveryReport report -> connection.delivery.handleReport(report);
             case DatagramFrame.Probe probe -> handleProbe(probe);
             case DatagramFrame.ProbeResult(int bytesPerSecond) ->
                 linkContext.estimator().recordResult(connection, bytesPerSecond);
@@ -120,9 +126,24 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
 
     private void handleProbe(DatagramFrame.Probe probe) {
         linkContext.readModerator().suspend();
-        if (!linkContext.readModerator().isReadingBufferedDatagrams()) {
-            train.recordProbe(probe, System.nanoTime(), linkContext.monitor().getEventLoopLagNanos())
-                    .ifPresent(bytesPerSecond -> connection.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond)));
+        if (trainTimeout != null) {
+            trainTimeout.cancel(false);
         }
+        if (!linkContext.readModerator().isReadingBufferedDatagrams()) {
+            long lagNanos = linkContext.monitor().getEventLoopLagNanos();
+            train.recordProbe(probe, System.nanoTime(), lagNanos).ifPresent(this::sendProbeResult);
+            if (probe.remainingCount() > 0) {
+                trainTimeout = linkContext
+                        .eventLoop()
+                        .schedule(
+                                () -> train.finishTrain(lagNanos).ifPresent(this::sendProbeResult),
+                                PacketTrain.PROBE_TIMEOUT.toNanos(),
+                                TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    private void sendProbeResult(int bytesPerSecond) {
+        connection.sendFrame(new DatagramFrame.ProbeResult(bytesPerSecond));
     }
 }

@@ -10,6 +10,8 @@ sealed interface DatagramFrame {
     int KEEPALIVE_TYPE = 0;
     int PROBE_TYPE = 1;
     int PROBE_RESULT_TYPE = 2;
+    int DELIVERY_QUERY_TYPE = 3;
+    int DELIVERY_REPORT_TYPE = 4;
 
     /** Returns null for a type of a later version, and ignores appended fields. Throws {@link MalformedMessageException}. */
     static @Nullable DatagramFrame decode(ByteBuf frame) {
@@ -21,7 +23,11 @@ sealed interface DatagramFrame {
             return new Probe(frame.readUnsignedByte(), frame.readUnsignedByte());
         } else if (type == PROBE_RESULT_TYPE && length >= 1 + Integer.BYTES) {
             return new ProbeResult(frame.readInt());
-        } else if (type > PROBE_RESULT_TYPE) {
+        } else if (type == DELIVERY_QUERY_TYPE && length >= 2 + Integer.BYTES) {
+            return new DeliveryQuery(frame.readInt(), frame.readBoolean());
+        } else if (type == DELIVERY_REPORT_TYPE && length >= 1 + 2 * Integer.BYTES) {
+            return new DeliveryReport(frame.readInt(), frame.readInt());
+        } else if (type > DELIVERY_REPORT_TYPE) {
             return null;
         }
         throw new MalformedMessageException("invalid datagram frame of type " + type + " and length " + length);
@@ -34,6 +40,30 @@ sealed interface DatagramFrame {
         @Override
         public ByteBuf encode(ByteBufAllocator allocator) {
             return allocator.directBuffer(1).writeByte(KEEPALIVE_TYPE);
+        }
+    }
+
+    /** The sender has sent {@code sentCount} full datagrams. {@code isSaturated} if its rate limit holds data back. */
+    record DeliveryQuery(int sentCount, boolean isSaturated) implements DatagramFrame {
+        @Override
+        public ByteBuf encode(ByteBufAllocator allocator) {
+            return allocator
+                    .directBuffer(2 + Integer.BYTES)
+                    .writeByte(DELIVERY_QUERY_TYPE)
+                    .writeInt(sentCount)
+                    .writeBoolean(isSaturated);
+        }
+    }
+
+    /** {@code receivedCount} full datagrams had arrived when the query with {@code sentCount} did. */
+    record DeliveryReport(int sentCount, int receivedCount) implements DatagramFrame {
+        @Override
+        public ByteBuf encode(ByteBufAllocator allocator) {
+            return allocator
+                    .directBuffer(1 + 2 * Integer.BYTES)
+                    .writeByte(DELIVERY_REPORT_TYPE)
+                    .writeInt(sentCount)
+                    .writeInt(receivedCount);
         }
     }
 

@@ -48,13 +48,17 @@ final class DatagramPacer {
         setRate(bytesPerSecond);
     }
 
+    /** Rounds down to whole datagrams, but to at least one. */
+    static int roundSliceBytes(long sizeBytes) {
+        return Math.clamp(sizeBytes, MIN_SLICE_BYTES, MAX_SLICE_BYTES) / MIN_SLICE_BYTES * MIN_SLICE_BYTES;
+    }
+
     void setCapacityListener(Runnable listener) {
         capacityListener = listener;
     }
 
     void setRate(long bytesPerSecond) {
-        sliceBytes = Math.clamp((long) (bytesPerSecond * SLICE_SECONDS), MIN_SLICE_BYTES, MAX_SLICE_BYTES);
-        sliceBytes -= sliceBytes % MIN_SLICE_BYTES;
+        sliceBytes = roundSliceBytes((long) (bytesPerSecond * SLICE_SECONDS));
         queueLimitBytes = Math.max(MIN_QUEUE_LIMIT_BYTES, (long) (bytesPerSecond * MAX_QUEUE_SECONDS));
         bucket.configure(Math.max(MIN_SLICE_BYTES, bytesPerSecond * BURST_SECONDS), (double) bytesPerSecond);
     }

@@ -142,6 +142,7 @@ final class DatagramRouter extends SimpleChannelInboundHandler<DatagramPacket> {
     }
 
     private void deliver(Connection connection, DatagramPacket packet) {
+        connection.delivery.recordReceivedDatagram(packet.content().readableBytes());
         // The codec decrypts in place, so the datagram is copied first.
         if (!connection.isLocal()
                 && ParityDatagram.isMemberLength(packet.content().readableBytes())) {

@@ -74,7 +74,8 @@ final class LinkWriter {
         }
         int remainingBytes = batch.frames().readableBytes();
         // A short remainder joins this slice, because by itself it would cost a timer and a datagram.
-        int sliceBytes = remainingBytes < maxSliceBytes + maxSliceBytes / 2 ? remainingBytes : maxSliceBytes;
+        int sliceBytes =
+                batch.isAtomic() || remainingBytes < maxSliceBytes + maxSliceBytes / 2 ? remainingBytes : maxSliceBytes;
 
         getConnection().recordWrite();
         getConnection().redundancy.isDuplicationRequested = true;
@@ -105,11 +106,16 @@ final class LinkWriter {
     }
 
     private Batch startBatch(FlowQueue<?, QueuedMessage> queue) {
-        QuicStreamChannel stream =
-                queue.getPriority() == Priority.CONTROL ? streams.getControlStream() : streams.acquireStream();
+        // Under a rate limit, any pooled stream may hold seconds of undelivered chunks.
+        boolean sharesControlStream = queue.getPriority() == Priority.SMALL_FETCH
+                && getConnection().congestion.isLimited()
+                && !batches.containsKey(Priority.CONTROL);
+        QuicStreamChannel stream = queue.getPriority() == Priority.CONTROL || sharesControlStream
+                ? streams.getControlStream()
+                : streams.acquireStream();
         QueuedMessage first = queue.takeMessage();
         ByteBuf frames = stream.alloc().directBuffer(FrameDecoder.MAX_HEADER_BYTES + first.sizeBytes());
-        Batch batch = new Batch(stream, frames);
+        Batch batch = new Batch(stream, frames, sharesControlStream);
         batches.put(queue.getPriority(), batch);
 
         streams.writeHelloIfNew(stream, frames);
@@ -125,5 +131,6 @@ final class LinkWriter {
         sentCount++;
     }
 
-    private record Batch(QuicStreamChannel stream, ByteBuf frames) {}
+    /** An atomic batch is written in one slice, because another batch may follow on its stream at any time. */
+    private record Batch(QuicStreamChannel stream, ByteBuf frames, boolean isAtomic) {}
 }

@@ -1,10 +1,19 @@
 package org.zinder.zircon.node.transport;
 
+import java.time.Duration;
 import java.util.OptionalInt;
 
 /** Measures probes that a peer sent back to back. The slowest link on the path spreads them out to its own rate. */
 final class PacketTrain {
+    /** A train ends when no probe has arrived for this long, since a short queue drops the last ones. */
+    static final Duration PROBE_TIMEOUT = Duration.ofMillis(100);
+
     private static final int MIN_RECEIVED_PROBES = 6;
+
+    /** Few probes fit the queue of a slow uplink, but at this spacing timer errors hardly matter. */
+    private static final double MIN_SLOW_SPACING_SECONDS = 0.005;
+
+    private static final int MIN_SLOW_RECEIVED_PROBES = 3;
 
     /** A timer may be this late on an idle machine. */
     private static final long TIMER_SLACK_NANOS = 2_000_000;
@@ -40,12 +49,17 @@ final class PacketTrain {
         maxGapNanos = Math.max(maxGapNanos, nowNanos - lastNanos);
         lastNanos = nowNanos;
         receivedCount++;
-        if (probe.remainingCount() > 0) {
-            return OptionalInt.empty();
-        }
+        return probe.remainingCount() > 0 ? OptionalInt.empty() : finishTrain(eventLoopLagNanos);
+    }
+
+    /** Returns the arrival rate of the probes so far, under the conditions of {@link #recordProbe}. */
+    OptionalInt finishTrain(long eventLoopLagNanos) {
         trainId = -1;
-        return receivedCount < MIN_RECEIVED_PROBES
-                        || nowNanos - startNanos + TIMER_SLACK_NANOS < eventLoopLagNanos
+        return receivedCount
+                                < (computeSpacingSeconds() >= MIN_SLOW_SPACING_SECONDS
+                                        ? MIN_SLOW_RECEIVED_PROBES
+                                        : MIN_RECEIVED_PROBES)
+                        || lastNanos - startNanos + TIMER_SLACK_NANOS < eventLoopLagNanos
                         || maxGapNanos > TIMER_SLACK_NANOS + MAX_GAP_SPACINGS * computeSpacingSeconds() * 1e9
                 ? OptionalInt.empty()
                 : OptionalInt.of((int) (DatagramFrame.Probe.WIRE_BYTES / Math.max(1e-9, computeSpacingSeconds())));

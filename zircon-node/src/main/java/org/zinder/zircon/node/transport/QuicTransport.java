@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final ConnectionTable connections = new ConnectionTable();
     private final TrafficMeter meter = new TrafficMeter();
+    private final CongestionMonitor congestionMonitor = new CongestionMonitor(System.nanoTime());
     private final Admission admission;
     private final DatagramPacer pacer;
     private final LinkContext linkContext;
@@ -142,7 +144,17 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
     @Override
     public long getLagNanos() {
+        return Math.max(getEventLoopLagNanos(), congestionMonitor.getDelayNanos());
+    }
+
+    /** Thread-safe. */
+    public long getEventLoopLagNanos() {
         return linkContext.monitor().getEventLoopLagNanos();
+    }
+
+    @Override
+    public OptionalInt getCongestedDownlinkBytesPerSecond() {
+        return congestionMonitor.getCongestedDownlinkBytesPerSecond();
     }
 
     /** Whether the event loop resumed from a pause of seconds within the last {@code period}. Thread-safe. */
@@ -216,6 +228,10 @@ public final class QuicTransport implements Transport, AutoCloseable {
     /** All periodic work shares one wakeup, and reads the connections while they are in the processor's cache. */
     private void sweepLinks() {
         linkContext.monitor().sweep(System.nanoTime(), System.currentTimeMillis());
+        congestionMonitor.sweep(connections.getConnections(), meter.getReceivedBytes(), System.nanoTime());
+        if (congestionMonitor.isUplinkCongested()) {
+            linkContext.estimator().restartMeasurement(System.nanoTime());
+        }
         linkContext.estimator().sendTrainIfDue(connections, System.nanoTime());
         if (++sweepCount % SWEEPS_PER_STATISTICS_UPDATE == 0) {
             meter.publish(connections.countConnections(Connection::isOpen), getBacklogBytes());

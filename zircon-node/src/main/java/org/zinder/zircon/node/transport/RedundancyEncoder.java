@@ -39,6 +39,11 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
             return;
         }
         Connection connection = connections.find(ConnectionIds.getPeerId(ConnectionIds.readDestinationId(datagram)));
+        if (connection != null && !connection.tryAdmitDatagram(datagram.readableBytes())) {
+            packet.release();
+            promise.trySuccess();
+            return;
+        }
         if (connection == null || connection.isLocal()) {
             pacer.write(packet, promise, connection != null && connection.isLocal());
             return;
@@ -47,8 +52,8 @@ final class RedundancyEncoder extends ChannelOutboundHandlerAdapter {
             connectionsToFlush.add(connection);
         }
         if (ParityDatagram.isMemberLength(datagram.readableBytes())) {
-            // A parity datagram inside a packet train would distort its spacing.
-            if (!pacer.isBursting()) {
+            // A parity datagram inside a packet train would distort its spacing. Under a rate limit it displaces data.
+            if (!pacer.isBursting() && !connection.congestion.isLimited()) {
                 addMember(connection.redundancy, datagram);
             }
         } else if (connection.redundancy.isDuplicationRequested || connection.isHandshaking()) {

@@ -23,6 +23,9 @@ final class StreamPool {
     private static final int REUSE_DELAY_ROUND_TRIPS = 2;
     private static final QuicStreamPriority CONTROL_PRIORITY = new QuicStreamPriority(0, false);
 
+    /** Not incremental, so that QUIC retransmits one message after another, and each completes early. */
+    private static final QuicStreamPriority POOLED_PRIORITY = new QuicStreamPriority(1, false);
+
     final Connection connection;
 
     private final QuicChannel channel;
@@ -55,6 +58,7 @@ final class StreamPool {
         }
         pooledStreamCount++;
         QuicStreamChannel stream = createStream();
+        var unused = stream.updatePriority(POOLED_PRIORITY);
         streamWithoutHello = stream;
         return stream;
     }

@@ -27,6 +27,10 @@ final class TrafficMeter {
         receivedBytes += wireBytes;
     }
 
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
     void publish(int linkCount, long queuedBytes) {
         long nowNanos = System.nanoTime();
         double elapsedSeconds = Math.max(1, nowNanos - publishNanos) / 1e9;

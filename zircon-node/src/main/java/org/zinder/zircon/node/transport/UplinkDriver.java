@@ -2,10 +2,12 @@ package org.zinder.zircon.node.transport;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.egress.EgressScheduler;
 import org.zinder.zircon.core.egress.FlowQueue;
+import org.zinder.zircon.core.egress.Priority;
 import org.zinder.zircon.core.host.TrafficClass;
 
 /** Writes the slices that the {@link EgressScheduler} selects, as fast as the pacer and QUIC admit them. */
@@ -92,9 +94,19 @@ final class UplinkDriver {
             var unused = queue.getLink().getResumption().thenRun(() -> resumeQueue(queue));
             return;
         }
+        int sliceBytes = pacer.getSliceBytes(connection.isLocal());
+        if (connection.congestion.isLimited() && queue.getPriority().compareTo(Priority.FETCH) >= 0) {
+            long delayNanos = connection.congestion.requestSliceDelayNanos();
+            if (delayNanos > 0) {
+                scheduler.setSuspended(queue, true);
+                var unused = eventLoop.schedule(() -> resumeQueue(queue), delayNanos, TimeUnit.NANOSECONDS);
+                return;
+            }
+            sliceBytes = Math.min(sliceBytes, DatagramPacer.roundSliceBytes(connection.congestion.getMaxSliceBytes()));
+        }
 
         try {
-            LinkWriter.Slice slice = queue.getLink().writeSlice(queue, pacer.getSliceBytes(connection.isLocal()));
+            LinkWriter.Slice slice = queue.getLink().writeSlice(queue, sliceBytes);
             scheduler.recordSlice(queue, slice.sizeBytes());
             awaitWrite(queue, slice.write());
         } catch (RuntimeException e) {

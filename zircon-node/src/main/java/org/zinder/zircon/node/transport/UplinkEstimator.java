@@ -28,6 +28,8 @@ final class UplinkEstimator {
     private static final long FIRST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long LAST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(120);
 
+    private static final long MIN_RESTART_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** Fits the 100 ms queue of a 1.5 Mbit/s uplink. */
     private static final int SHORT_TRAIN_LENGTH = 10;
 
@@ -43,6 +45,7 @@ final class UplinkEstimator {
     private int trainLength = SHORT_TRAIN_LENGTH;
     private long intervalNanos = FIRST_INTERVAL_NANOS;
     private long trainNanos = System.nanoTime();
+    private long restartNanos = trainNanos - MIN_RESTART_INTERVAL_NANOS;
 
     UplinkEstimator(DatagramPacer pacer, OptionalLong limit) {
         this.pacer = pacer;
@@ -52,6 +55,16 @@ final class UplinkEstimator {
 
     int getBytesPerSecond() {
         return bytesPerSecond;
+    }
+
+    /** Discards the samples, because losses suggest a slower uplink. The estimate stays until new samples agree. */
+    void restartMeasurement(long nowNanos) {
+        if (nowNanos - restartNanos >= MIN_RESTART_INTERVAL_NANOS) {
+            restartNanos = nowNanos;
+            intervalNanos = FIRST_INTERVAL_NANOS;
+            trainLength = SHORT_TRAIN_LENGTH;
+            samples.clear();
+        }
     }
 
     void sendTrainIfDue(ConnectionTable connections, long nowNanos) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.wire.MalformedMessageException;
 
 class FrameDecoderTest {
-    private static final String VERSION_2_STREAM = "00000a" + "02020000000000000000" + "000002cafe" + "000001ff";
+    private static final String VERSION_2_STREAM = "00000a" + "02020000000000000001" + "000002cafe" + "000001ff";
 
     @Test
     void writesTheFixture() {
@@ -31,7 +31,7 @@ class FrameDecoderTest {
 
     @Property(seed = "1")
     void readsTheFixtureInPiecesOfAnySize(@ForAll @IntRange(min = 1, max = 10) int pieceBytes) {
-        assertThat(decode(VERSION_2_STREAM, pieceBytes)).containsExactly("02020000000000000000", "cafe", "ff");
+        assertThat(decode(VERSION_2_STREAM, pieceBytes)).containsExactly("02020000000000000001", "cafe", "ff");
     }
 
     @Test
@@ -42,14 +42,17 @@ class FrameDecoderTest {
 
     @Property(tries = 500, seed = "1")
     void datagramFrameIsRejectedOrIgnoredOrEncodesToAPrefixOfItsBytes(
-            @ForAll @IntRange(max = 3) int type, @ForAll @Size(max = 5) byte[] rest) {
+            @ForAll @IntRange(max = 5) int type, @ForAll @Size(max = 9) byte[] rest) {
         ByteBuf input = Unpooled.buffer().writeByte(type).writeBytes(rest);
-        if (type == 3) {
+        if (type == 5) {
             assertThat(DatagramFrame.decode(input)).isNull();
-        } else if (type == 0 || (type == 2 && rest.length >= 4)) {
+        } else if (type == 0 || (type == 2 && rest.length >= 4) || (type == 4 && rest.length >= 8)) {
             ByteBuf encoded = DatagramFrame.decode(input.duplicate()).encode(ByteBufAllocator.DEFAULT);
             assertThat(ByteBufUtil.hexDump(input)).startsWith(ByteBufUtil.hexDump(encoded));
             encoded.release();
+        } else if (type == 3 && rest.length >= 5) {
+            assertThat(DatagramFrame.decode(input))
+                    .isEqualTo(new DatagramFrame.DeliveryQuery(input.getInt(1), rest[4] != 0));
         } else {
             assertThatThrownBy(() -> DatagramFrame.decode(input)).isInstanceOf(MalformedMessageException.class);
         }
