@@ -1,6 +1,5 @@
 package org.zinder.zircon.core.name;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
@@ -178,24 +178,26 @@ class PublicationOutcomeTest {
         }
     }
 
-@Test
-void receiptAloneKeepsAHiddenEditionFromBeingReplaced() {
- NameResult.Success first = (NameResult.Success) runPublisher(createPublisher(0, 1));
- ChunkKey receiptKey = KEY.signRecord(Kind.RECEIPTS, first.record()).getKey();
- network.removeChunks(chunk -> !chunk.getKey().equals(receiptKey));
+    @Test
+    void receiptAloneKeepsAHiddenEditionFromBeingReplaced() {
+        NameResult.Success first = (NameResult.Success) runPublisher(createPublisher(0, 1));
+        ChunkKey receiptKey = KEY.signRecord(Kind.RECEIPTS, first.record()).getKey();
+        network.removeChunks(chunk -> !chunk.getKey().equals(receiptKey));
 
- assertThat(runPublisher(createPublisher(0, 2))).isEqualTo(Failure.LATER_EDITION_UNREACHABLE);
-}
+        assertThat(runPublisher(createPublisher(0, 2))).isEqualTo(Failure.LATER_EDITION_UNREACHABLE);
+    }
 
-@Test
-@ExpectedToFail(value = "a request names its base by content, which a rollback repeats", withExceptions = AssertionError.class)
-void repeatedRequestDoesNotUndoARollback() {
- runPublisher(createPublisher(0, 1));
- runPublisher(createPublisher(1, 2));
- runPublisher(createPublisher(2, 1));
+    @Test
+    @ExpectedToFail(
+            value = "a request names its base by content, which a rollback repeats",
+            withExceptions = AssertionError.class)
+    void repeatedRequestDoesNotUndoARollback() {
+        runPublisher(createPublisher(0, 1));
+        runPublisher(createPublisher(1, 2));
+        runPublisher(createPublisher(2, 1));
 
- runPublisher(createPublisher(1, 2));
+        runPublisher(createPublisher(1, 2));
 
- assertThat(resolveValue()).isEqualTo(1);
-}
+        assertThat(resolveValue()).isEqualTo(1);
+    }
 }

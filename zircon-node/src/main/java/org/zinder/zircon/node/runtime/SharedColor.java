@@ -1,6 +1,5 @@
 package org.zinder.zircon.node.runtime;
 
-import org.zinder.zircon.core.model.SavedEvidence;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -15,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
@@ -140,7 +140,8 @@ final class SharedColor implements Closeable {
                         SizeHistory.UNKNOWN,
                         null,
                         state.pendingSeed(),
-                        false, SavedEvidence.createInitial(SizeHistory.UNKNOWN))
+                        false,
+                        SavedEvidence.createInitial(SizeHistory.UNKNOWN))
                 : null;
     }
 

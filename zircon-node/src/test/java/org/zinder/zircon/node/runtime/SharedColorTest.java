@@ -16,6 +16,7 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
@@ -94,7 +95,8 @@ class SharedColorTest {
                 SizeHistory.of(0, 100),
                 null,
                 null,
-                confined);
+                confined,
+                SavedEvidence.createInitial(SizeHistory.UNKNOWN));
     }
 
     private static List<StateStore.SavedGuard> createGuards(long location, Color color) {

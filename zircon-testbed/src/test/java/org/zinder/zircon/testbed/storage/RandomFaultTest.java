@@ -81,7 +81,7 @@ class RandomFaultTest {
         }
 
         void runRandomFault() {
-            Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+            Fault fault = List.of(Fault.values()).get(random.nextInt(Fault.values().length));
             long startSeconds = Duration.ofNanos(network.getNanoTime()).toSeconds();
             switch (fault) {
                 case GROWTH -> addNodes(random.nextInt(8, MAX_NODE_COUNT), false);
