@@ -1,6 +1,7 @@
 package org.zinder.zircon.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -91,15 +92,26 @@ final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ConfigLoader loader = new ConfigLoader(dataDirectory.getPath(), options);
-        try (ZirconNode node = ZirconNode.start(loader.load(inviteFile))) {
-            loader.createFileIfMissing();
+        boolean needsRestart = runNode(loader, inviteFile);
+        while (needsRestart) {
+            // The user may have deleted the invite, of which the data directory has a copy.
+            needsRestart = runNode(loader, inviteFile != null && Files.isRegularFile(inviteFile) ? inviteFile : null);
+        }
+        return ExitCode.SUCCESS.getValue();
+    }
+
+    /** Returns true if the node has stopped in order to reopen its files. */
+    private boolean runNode(ConfigLoader loader, @Nullable Path invite) throws IOException, InterruptedException {
+        CountDownLatch stopRequested = new CountDownLatch(1);
+        Thread shutdownHook;
+        try (ZirconNode node = ZirconNode.start(loader.load(invite), loader)) {
             Logger log = LoggerFactory.getLogger(NodeCommand.class);
-            CountDownLatch stopRequested = new CountDownLatch(1);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            shutdownHook = new Thread(() -> {
                 stopRequested.countDown();
                 node.close();
                 log.info("Stopped");
-            }));
+            });
+            Runtime.getRuntime().addShutdownHook(shutdownHook);
             log.info(
                     "Started: UDP {}, API {}, data directory {}",
                     Addresses.format(node.getListenAddress()),
@@ -109,8 +121,19 @@ final class NodeCommand implements Callable<Integer> {
             do {
                 statusLog.logChanges(node.getStatus());
                 node.limitNativeMemory();
-            } while (!stopRequested.await(STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+                if (stopRequested.await(STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+                    return false;
+                }
+            } while (!node.needsRestart());
+            log.warn(
+                    "Restarting, because data directory {} has been mounted again or replaced",
+                    dataDirectory.getPath());
         }
-        return ExitCode.SUCCESS.getValue();
+        try {
+            return Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException _) {
+            // The JVM has begun to shut down meanwhile.
+            return false;
+        }
     }
 }

@@ -33,6 +33,7 @@ import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.ApiProof;
+import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.identity.Authority;
 import org.zinder.zircon.node.runtime.NodeJvm;
@@ -193,6 +194,29 @@ class LauncherProcessTest {
         String name = workingDirectory.toFile().list()[0];
         assertThat(name).startsWith("zircon-");
         assertThat(readOutput()).hasLineCount(1).contains("the partial download is in ./" + name);
+    }
+
+    @Test
+    void nodeReopensADataDirectoryThatIsMountedAgain() throws Exception {
+        DataDirectory layout = new DataDirectory(archive.resolve("data"));
+        Path urlFile = layout.path().resolve("api-url");
+        Deadline deadline = Deadline.createAfter(Duration.ofMinutes(2));
+        Process process = startShell("exec zircon node --listen 127.0.0.1:0 --invite \"$HOME/invite\"");
+        assertThat(deadline.waitUntil(() -> Files.exists(urlFile)))
+                .as(readOutput())
+                .isTrue();
+
+        String remount =
+                "cd && mkdir new && cp data/{invite,lock,config.toml} new && rm invite && mv data old && mv new data";
+        assertThat(startShell(remount).waitFor()).isZero();
+
+        assertThat(deadline.waitUntil(() -> Files.exists(urlFile)))
+                .as(readOutput())
+                .isTrue();
+        assertThat(layout.findEndpoint()).isPresent();
+        process.destroy();
+        process.waitFor();
+        assertThat(readOutput()).containsOnlyOnce("Stopped");
     }
 
     private String readOutput() throws IOException {

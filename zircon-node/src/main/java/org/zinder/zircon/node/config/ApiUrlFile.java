@@ -10,10 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /**
@@ -21,30 +17,17 @@ import org.zinder.zircon.node.identity.PrivateFiles;
  * system can overwrite its block instead of allocating one.
  */
 final class ApiUrlFile implements Closeable {
-    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
-
     private final Path file;
     private final Path inactiveFile;
+    private final boolean isReadOnly;
     private boolean closed;
 
-    ApiUrlFile(Path file) throws IOException {
+    /** If {@code isReadOnly}, a stale file stays. Commands ignore it, because they find no exclusive lock. */
+    ApiUrlFile(Path file, boolean isReadOnly) throws IOException {
+        this.isReadOnly = isReadOnly;
         this.file = file;
         this.inactiveFile = file.resolveSibling(file.getFileName() + ".inactive");
         deactivateFile();
-    }
-
-    /** A failure does not stop the node, whose chunks the network needs. The write is retried until it succeeds. */
-    void publishUrl(URI url) {
-        try {
-            writeUrl(url);
-        } catch (IOException exception) {
-            LoggerFactory.getLogger(ApiUrlFile.class)
-                    .warn(
-                            "Local commands cannot find this node until {} can be written: {}",
-                            file,
-                            exception.toString());
-            scheduleRetry(url);
-        }
     }
 
     @Override
@@ -55,17 +38,7 @@ final class ApiUrlFile implements Closeable {
         }
     }
 
-    private void scheduleRetry(URI url) {
-        RETRY_EXECUTOR.execute(() -> {
-            try {
-                writeUrl(url);
-            } catch (IOException _) {
-                scheduleRetry(url);
-            }
-        });
-    }
-
-    private synchronized void writeUrl(URI url) throws IOException {
+    synchronized void writeUrl(URI url) throws IOException {
         if (closed) {
             return;
         }
@@ -77,6 +50,9 @@ final class ApiUrlFile implements Closeable {
     }
 
     private void deactivateFile() throws IOException {
+        if (isReadOnly) {
+            return;
+        }
         try {
             Files.move(file, inactiveFile, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException _) {

@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.files.SmallFiles;
-import org.zinder.zircon.node.identity.PrivateFiles;
+import org.zinder.zircon.node.identity.LockableFile;
 
 /**
  * Exclusive ownership of a directory, which the operating system releases when the process dies. Owners compete for one
@@ -25,22 +25,24 @@ final class DirectoryLock implements Closeable {
     private static final Set<Path> heldFiles = new HashSet<>();
 
     private final Path file;
-    private final FileChannel channel;
+    private final LockableFile lockFile;
 
-    private DirectoryLock(Path file, FileChannel channel) {
+    private DirectoryLock(Path file, LockableFile lockFile) {
         this.file = file;
-        this.channel = channel;
+        this.lockFile = lockFile;
     }
 
+    /** On a read-only file system the lock is shared: it excludes only a node that can write, and probes miss it. */
     static DirectoryLock acquire(Path directory) throws IOException {
         Path file = directory.toRealPath().resolve(FILE_NAME);
         synchronized (heldFiles) {
             if (!heldFiles.contains(file)) {
-                FileChannel channel = PrivateFiles.openForWriting(file);
-                if (channel.tryLock(OWNER_OFFSET, 1, false) != null) {
-                    channel.lock(PROBE_OFFSET, 1, false);
+                LockableFile lockFile = LockableFile.open(file);
+                FileChannel channel = lockFile.getChannel();
+                if (channel.tryLock(OWNER_OFFSET, 1, lockFile.isReadOnly()) != null) {
+                    channel.lock(PROBE_OFFSET, 1, lockFile.isReadOnly());
                     heldFiles.add(file);
-                    return new DirectoryLock(file, channel);
+                    return new DirectoryLock(file, lockFile);
                 }
                 channel.close();
             }
@@ -65,11 +67,23 @@ final class DirectoryLock implements Closeable {
         }
     }
 
+    boolean isReadOnly() {
+        return lockFile.isReadOnly();
+    }
+
+    void requireWritable() throws IOException {
+        lockFile.requireWritable();
+    }
+
+    boolean needsReopen() {
+        return lockFile.needsReopen();
+    }
+
     @Override
     public void close() throws IOException {
         synchronized (heldFiles) {
-            if (channel.isOpen()) {
-                channel.close();
+            if (lockFile.getChannel().isOpen()) {
+                lockFile.close();
                 heldFiles.remove(file);
             }
         }

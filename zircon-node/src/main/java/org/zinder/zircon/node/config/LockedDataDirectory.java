@@ -11,6 +11,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.Invite;
 import org.zinder.zircon.node.identity.PrivateFiles;
@@ -23,17 +24,33 @@ public final class LockedDataDirectory implements Closeable {
     private final String apiToken;
     private final ApiUrlFile apiUrlFile;
     private final FormatVersionFile versionFile;
+    private final WriteRetrier retrier = new WriteRetrier();
 
     private LockedDataDirectory(DataDirectory layout, DirectoryLock lock, Invite invite) throws IOException {
+        if (invite.getMember().role() == Role.READER) {
+            // A reader has no chunks to serve, and must be able to save her color and guards.
+            lock.requireWritable();
+        }
         this.layout = layout;
         this.lock = lock;
         this.invite = invite;
-        this.apiUrlFile = new ApiUrlFile(layout.getApiUrlFile());
+        this.apiUrlFile = new ApiUrlFile(layout.getApiUrlFile(), lock.isReadOnly());
         this.versionFile = new FormatVersionFile(layout);
         layout.checkInvite(invite);
         versionFile.writeCurrentVersion();
-        storeInvite();
         this.apiToken = loadOrCreateToken();
+    }
+
+    /** Calls {@link #acquire} and {@link #saveSettings}, with no options to save. */
+    public static LockedDataDirectory open(Path path, @Nullable Path inviteFile) throws IOException {
+        LockedDataDirectory directory = acquire(path, inviteFile);
+        try {
+            directory.saveSettings(null);
+            return directory;
+        } catch (IOException | RuntimeException exception) {
+            directory.close();
+            throw exception;
+        }
     }
 
     /**
@@ -41,7 +58,7 @@ public final class LockedDataDirectory implements Closeable {
      *
      * @param inviteFile null to use the directory's copy
      */
-    public static LockedDataDirectory open(Path path, @Nullable Path inviteFile) throws IOException {
+    public static LockedDataDirectory acquire(Path path, @Nullable Path inviteFile) throws IOException {
         DataDirectory layout = new DataDirectory(path);
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new ConfigException("data directory " + path + " is a file; choose another --data-dir");
@@ -74,6 +91,29 @@ public final class LockedDataDirectory implements Closeable {
         return apiToken;
     }
 
+    /**
+     * Saves the options of {@code loader} and then the invite, so that no later start finds the invite without the
+     * options. A failed write ends only the first start, which has no chunks to serve.
+     */
+    public void saveSettings(@Nullable ConfigLoader loader) throws IOException {
+        WriteRetrier.Write write = () -> {
+            if (loader != null) {
+                loader.createFileIfMissing();
+            }
+            storeInvite();
+        };
+        if (SmallFiles.isPresent(layout.getInviteFile())) {
+            retrier.submitWrite(write, "Cannot save the options and the invite in " + layout.path() + " yet");
+        } else {
+            write.run();
+        }
+    }
+
+    /** Whether the directory has been mounted again, so that the lock no longer excludes other nodes. */
+    public boolean needsReopen() {
+        return lock.needsReopen();
+    }
+
     /** Repeats the write of {@code format-version}, if the file system has refused it so far. */
     public void upgradeFormatVersion() {
         versionFile.writeCurrentVersion();
@@ -82,13 +122,16 @@ public final class LockedDataDirectory implements Closeable {
     /** Makes {@link DataDirectory#findEndpoint} return the API at {@code address}. */
     public ApiEndpoint publishEndpoint(InetSocketAddress address) {
         ApiEndpoint endpoint = ApiEndpoint.create(address, apiToken);
-        apiUrlFile.publishUrl(endpoint.url());
+        retrier.submitWrite(
+                () -> apiUrlFile.writeUrl(endpoint.url()),
+                "Local commands cannot find this node until " + layout.getApiUrlFile() + " can be written");
         return endpoint;
     }
 
     @Override
     public void close() throws IOException {
         try (lock) {
+            retrier.close();
             apiUrlFile.close();
         }
     }
@@ -114,11 +157,14 @@ public final class LockedDataDirectory implements Closeable {
     private String loadOrCreateToken() throws IOException {
         Path file = layout.getApiTokenFile();
         String token = layout.findApiToken().orElse("");
-        if (token.isEmpty()) {
-            token = ApiEndpoint.generateToken();
-            writeLine(file, token);
+        if (!token.isEmpty()) {
+            return token;
         }
-        return token;
+        String newToken = ApiEndpoint.generateToken();
+        retrier.submitWrite(
+                () -> writeLine(file, newToken),
+                "Local commands cannot use this node until " + file + " can be written");
+        return newToken;
     }
 
     private static void writeLine(Path file, String line) throws IOException {

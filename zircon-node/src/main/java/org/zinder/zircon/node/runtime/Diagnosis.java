@@ -46,8 +46,8 @@ enum Diagnosis {
                     + " If they are gone for good, the authority must sign the new size: zircon network bulletin --node-count N."),
     DISK_ERROR(
             "error",
-            "The disk under the data directory returns errors or is read-only, so this node stores no new chunks and"
-                    + " serves only those that it can read. The log has the error. Check the disk and its mount."),
+            "The disk under the data directory returns errors, blocks or is read-only, so this node stores no new chunks and"
+                    + " serves only those that it can read. The log has any error. Check the disk and its mount."),
     UNREADABLE_CHUNKS(
             "warning",
             "Some stored chunks cannot be read, so the disk may be failing. They no longer count as copies, and the"

@@ -31,6 +31,7 @@ import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.PrivateFiles;
 import org.zinder.zircon.node.identity.VerifyingKey;
+import org.zinder.zircon.node.store.SerialExecutor;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,7 +47,10 @@ final class FileStateStore implements StateStore, AutoCloseable {
             .build();
 
     private final Path file;
-    private final Executor diskExecutor;
+
+    /** A write that the disk blocks must hold only one thread of the pool, which also serves reads. */
+    private final SerialExecutor diskExecutor;
+
     private final StateWriter writer;
     private final @Nullable SavedState initialState;
     private final AtomicReference<@Nullable PendingWrite> pendingWrite = new AtomicReference<>();
@@ -70,7 +74,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
     FileStateStore(Path file, Executor diskExecutor, StateWriter writer, @Nullable SavedState initialState) {
         this.writer = writer;
         this.file = file;
-        this.diskExecutor = diskExecutor;
+        this.diskExecutor = new SerialExecutor(diskExecutor);
         this.initialState = initialState;
     }
 
@@ -148,7 +152,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
             return new PendingWrite(state, callbacks);
         });
         if (replaced == null) {
-            diskExecutor.execute(this::writeLatestState);
+            diskExecutor.trySubmit(this::writeLatestState);
         }
     }
 

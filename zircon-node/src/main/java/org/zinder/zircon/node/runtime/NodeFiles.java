@@ -5,11 +5,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.config.ConfigLoader;
 import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.config.SystemPaths;
@@ -20,13 +22,21 @@ import org.zinder.zircon.node.identity.Invite;
  *
  * @param sharedColor null for a node of the testbed, each of which stands for another user
  * @param endpointPublisher makes the API at an address known to other commands, if any may use it
+ * @param settingsWriter runs once both sockets are bound
+ * @param needsReopen whether the files' disk has been mounted again
  */
 record NodeFiles(
         Invite invite,
         FileStateStore stateStore,
         @Nullable SharedColor sharedColor,
         String apiToken,
-        Function<InetSocketAddress, ApiEndpoint> endpointPublisher) {
+        Function<InetSocketAddress, ApiEndpoint> endpointPublisher,
+        SettingsWriter settingsWriter,
+        BooleanSupplier needsReopen) {
+    interface SettingsWriter {
+        void saveSettings() throws IOException;
+    }
+
     /** Opens the files that {@code config} names, and pushes whatever must be closed to {@code resources}. */
     interface Opener {
         NodeFiles openFiles(NodeConfig config, Executor diskExecutor, ResourceStack resources) throws IOException;
@@ -34,20 +44,24 @@ record NodeFiles(
 
     static NodeFiles openDataDirectory(NodeConfig config, Executor diskExecutor, ResourceStack resources)
             throws IOException {
-        return openDirectory(config, diskExecutor, resources, null);
+        return openDirectory(config, diskExecutor, resources, null, null);
     }
 
-    /** Like {@link #openDataDirectory}, and shares the color with the user's other readers. */
-    static NodeFiles openUserDataDirectory(NodeConfig config, Executor diskExecutor, ResourceStack resources)
-            throws IOException {
-        return openDirectory(config, diskExecutor, resources, SystemPaths.getReaderStateDirectory());
+    /** Like {@link #openDataDirectory}, but shares the color with the user's other readers, and saves the options of {@code loader}. */
+    static Opener createUserOpener(@Nullable ConfigLoader loader) {
+        return (config, diskExecutor, resources) ->
+                openDirectory(config, diskExecutor, resources, SystemPaths.getReaderStateDirectory(), loader);
     }
 
     private static NodeFiles openDirectory(
-            NodeConfig config, Executor diskExecutor, ResourceStack resources, @Nullable Path readerStateDirectory)
+            NodeConfig config,
+            Executor diskExecutor,
+            ResourceStack resources,
+            @Nullable Path readerStateDirectory,
+            @Nullable ConfigLoader loader)
             throws IOException {
         LockedDataDirectory directory =
-                resources.push(LockedDataDirectory.open(config.dataDirectory(), config.inviteFile()));
+                resources.push(LockedDataDirectory.acquire(config.dataDirectory(), config.inviteFile()));
         Path stateFile = directory.getLayout().getStateFile();
         StateStore.SavedState initialState = FileStateStore.readStateIfPresent(stateFile);
         SharedColor sharedColor = readerStateDirectory == null
@@ -65,7 +79,13 @@ record NodeFiles(
         };
         FileStateStore stateStore = resources.push(new FileStateStore(stateFile, diskExecutor, writer, initialState));
         return new NodeFiles(
-                directory.getInvite(), stateStore, sharedColor, directory.getApiToken(), directory::publishEndpoint);
+                directory.getInvite(),
+                stateStore,
+                sharedColor,
+                directory.getApiToken(),
+                directory::publishEndpoint,
+                () -> directory.saveSettings(loader),
+                directory::needsReopen);
     }
 
     /** The invite and the token stay in memory, so a process that is killed leaves neither behind ({@code no-traces}). */
@@ -82,6 +102,8 @@ record NodeFiles(
                 resources.push(stateFile.openStore(diskExecutor)),
                 new SharedColor(config.dataDirectory(), invite),
                 token,
-                address -> ApiEndpoint.create(address, token));
+                address -> ApiEndpoint.create(address, token),
+                () -> {},
+                () -> false);
     }
 }

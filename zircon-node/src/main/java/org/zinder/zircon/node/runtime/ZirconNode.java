@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.ProtocolNode;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
@@ -15,6 +17,7 @@ import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ApiEndpoint;
+import org.zinder.zircon.node.config.ConfigLoader;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.crypto.NodeCryptography;
@@ -38,6 +41,7 @@ public final class ZirconNode implements AutoCloseable {
     private final ProtocolNode protocol;
     private final LocalChunkNetwork chunkNetwork;
     private final Supplier<DiskHealth> diskHealth;
+    private final BooleanSupplier needsRestart;
     private final ApiEndpoint apiEndpoint;
     private long startNanos;
 
@@ -60,6 +64,8 @@ public final class ZirconNode implements AutoCloseable {
                 : resources.push(SqliteChunkStore.open(
                         layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
         diskHealth = chunkStore instanceof SqliteChunkStore store ? store::getHealth : () -> DiskHealth.HEALTHY;
+        needsRestart = () -> files.needsReopen().getAsBoolean()
+                || (chunkStore instanceof SqliteChunkStore store && store.needsReopen());
         transport = resources.push(bindTransport(config, invite, hooks, loop));
         if (config.mapsPort()) {
             resources.push(PortMapper.start(transport.getLocalAddress().getPort()));
@@ -81,6 +87,7 @@ public final class ZirconNode implements AutoCloseable {
                 transport::getEventLoopLagNanos);
 
         ApiServer apiServer = resources.push(startApiServer(config.apiAddress(), files.apiToken()));
+        files.settingsWriter().saveSettings();
         resources.push(this::stopProtocol);
 
         loop.runAndWait(() -> {
@@ -100,10 +107,15 @@ public final class ZirconNode implements AutoCloseable {
 
     /** Starts a node on its own threads. A reader takes the color of the other readers of this user and network. */
     public static ZirconNode start(NodeConfig config) throws IOException {
+        return start(config, null);
+    }
+
+    /** Starts a node on its own threads. If the start succeeds, it saves the options of {@code loader} with the invite. */
+    public static ZirconNode start(NodeConfig config, @Nullable ConfigLoader loader) throws IOException {
         ResourceStack resources = new ResourceStack();
         return start(
                 config,
-                NodeFiles::openUserDataDirectory,
+                NodeFiles.createUserOpener(loader),
                 resources.push(new NodeThreads(1)),
                 NodeHooks.NONE,
                 resources);
@@ -178,6 +190,14 @@ public final class ZirconNode implements AutoCloseable {
         if (excessBytes > 0) {
             transport.releaseReceiveBuffers(excessBytes);
         }
+    }
+
+    /**
+     * Whether the node's disk has been mounted again, or has become writable since the start. The open files are then
+     * useless, so the caller should close this node and start another.
+     */
+    public boolean needsRestart() {
+        return needsRestart.getAsBoolean();
     }
 
     public InetSocketAddress getListenAddress() {

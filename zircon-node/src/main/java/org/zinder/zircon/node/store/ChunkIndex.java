@@ -25,12 +25,15 @@ final class ChunkIndex implements AutoCloseable {
     /** More slots than any disk has, and few enough that a byte offset cannot overflow. */
     private static final long MAX_SLOT = 1L << 40;
 
-    private static final List<String> WRITER_SETUP = List.of(
-            "PRAGMA journal_mode = WAL",
-            "PRAGMA wal_autocheckpoint = 256",
-            "CREATE TABLE IF NOT EXISTS chunks (key BLOB PRIMARY KEY, slot INTEGER NOT NULL UNIQUE) WITHOUT ROWID",
+    static final String CHUNK_COLUMNS = "(key BLOB PRIMARY KEY, slot INTEGER NOT NULL UNIQUE) WITHOUT ROWID";
+
+    static final List<String> SCHEMA = List.of(
+            "CREATE TABLE IF NOT EXISTS chunks " + CHUNK_COLUMNS,
             "CREATE TABLE IF NOT EXISTS free_slots (slot INTEGER PRIMARY KEY)",
-            Quarantine.SCHEMA);
+            "CREATE TABLE IF NOT EXISTS quarantined_slots " + Quarantine.COLUMNS);
+
+    private static final List<String> WRITER_SETUP =
+            List.of("PRAGMA journal_mode = WAL", "PRAGMA wal_autocheckpoint = 256");
 
     private static final String AUDIT_QUERY = """
             SELECT (SELECT count(*) FROM free_slots WHERE slot >= ?1 AND slot < ?2)
@@ -40,13 +43,20 @@ final class ChunkIndex implements AutoCloseable {
 
     private final Path directory;
     private final SqlConnection connection;
+    private final boolean isDurable;
+    private boolean closed;
 
     /** False at first: a killed process can leave a transaction in the log that is visible but was never fsynced. */
     private boolean isLogSynced;
 
     ChunkIndex(Path directory) throws SQLException {
+        this(directory, new SqlConnection(directory.resolve(StoreLayout.INDEX_FILE_NAME)), true);
+    }
+
+    ChunkIndex(Path directory, SqlConnection connection, boolean isDurable) {
         this.directory = directory;
-        this.connection = new SqlConnection(directory.resolve(StoreLayout.INDEX_FILE_NAME));
+        this.connection = connection;
+        this.isDurable = isDurable;
     }
 
     /** Opens the connection that writes, which must be the first. Creates the index if it is missing. */
@@ -56,14 +66,22 @@ final class ChunkIndex implements AutoCloseable {
                 .close();
         ChunkIndex index = new ChunkIndex(directory);
         try {
-            for (String sql : WRITER_SETUP) {
-                index.connection.executeOnce(sql);
-            }
+            index.connection.executeAll(WRITER_SETUP);
+            index.connection.executeAll(SCHEMA);
             return index;
         } catch (SQLException e) {
             index.close();
             throw e;
         }
+    }
+
+    /** False for an {@link IndexOverlay}, whose single connection the writer and the readers share under its monitor. */
+    boolean isDurable() {
+        return isDurable;
+    }
+
+    synchronized boolean isClosed() {
+        return closed;
     }
 
     Quarantine getQuarantine() {
@@ -140,6 +158,10 @@ final class ChunkIndex implements AutoCloseable {
     }
 
     void beginTransaction() throws IOException, SQLException {
+        if (!isDurable) {
+            connection.update("BEGIN");
+            return;
+        }
         // An automatic checkpoint cannot restart the log while reads overlap without a gap.
         if (!isLogSynced || Files.size(directory.resolve(StoreLayout.WAL_FILE_NAME)) > StoreLayout.MAX_WAL_BYTES) {
             checkpoint();
@@ -173,7 +195,8 @@ final class ChunkIndex implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         try {
             connection.close();
         } catch (SQLException e) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,9 @@ final class Database {
     /** A read of a bad sector can block the writer for seconds, so the steps between retries double up to this. */
     static final int MAX_STEPS_PER_QUARANTINE_RETRY = 512;
 
+    /** Each attempt to leave the overlay discards it, so the steps between attempts double up to this. */
+    private static final int MAX_STEPS_PER_REOPEN = 4096;
+
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
     private final Path directory;
@@ -42,6 +46,17 @@ final class Database {
 
     private @Nullable ChunkIndex index;
     private boolean closed;
+
+    /** Whether the index is an {@link IndexOverlay}, because its file could not be opened or written. */
+    private volatile boolean usesOverlay;
+
+    /** The number of slots that the open index can describe. */
+    private volatile long maxIndexedSlotCount = Long.MAX_VALUE;
+
+    /** Whether the index file must be deleted as soon as the disk accepts writes. */
+    private boolean isIndexFileCorrupt;
+
+    private int stepsPerReopen = STEPS_PER_PROBE;
 
     /** Starts anywhere, so that a node that restarts often still audits all of its slots. */
     private long auditCursor = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
@@ -59,12 +74,12 @@ final class Database {
         void apply(Transaction transaction) throws IOException, SQLException;
     }
 
-    Database(Path directory, SlotFile slots, long quotaBytes, List<IndexReader> readers) {
+    Database(Path directory, SlotFile slots, long quotaBytes, List<IndexReader> readers, LongSupplier nanoClock) {
         this.directory = directory;
         this.slots = slots;
         this.quotaSlotCount = StoreLayout.getSlotLimit(quotaBytes);
         this.readers = readers;
-        this.monitor = new DiskMonitor(directory, slots);
+        this.monitor = new DiskMonitor(directory, slots, nanoClock);
     }
 
     /** Whether the index is open and describes every record, so that a key that it lacks is absent. */
@@ -74,18 +89,26 @@ final class Database {
 
     /** Whether a key in the index can be counted as a replica. */
     boolean isReadable() {
-        return monitor.getState() != DiskMonitor.State.UNREADABLE;
+        boolean isEverySlotUnreadable = usesOverlay && getChunkCount() == 0 && getQuarantinedSlotCount() > 0;
+        return monitor.getState() != DiskMonitor.State.UNREADABLE && !isEverySlotUnreadable;
+    }
+
+    /** Whether the disk blocks the writer, so that a further change would only wait. */
+    boolean isStalled() {
+        return monitor.isStalled();
     }
 
     boolean isWritable() {
-        return isComplete() && monitor.getState() == DiskMonitor.State.WRITABLE;
+        return isComplete() && monitor.getState() == DiskMonitor.State.WRITABLE && !isStalled();
     }
 
     DiskHealth getHealth() {
         DiskMonitor.State state = monitor.getState();
         boolean isGrowthBlocked = getGrowthSlotCount() == 0 && occupancy.slotCount() < quotaSlotCount;
         return new DiskHealth(
-                state.compareTo(DiskMonitor.State.FAILING) >= 0,
+                state.compareTo(DiskMonitor.State.FAILING) >= 0
+                        || isStalled()
+                        || occupancy.slotCount() == maxIndexedSlotCount,
                 state == DiskMonitor.State.NO_SPACE || isGrowthBlocked,
                 getQuarantinedSlotCount());
     }
@@ -135,14 +158,20 @@ final class Database {
         if (!isComplete()) {
             return false;
         }
+        monitor.onOperationStarted();
         try {
             runTransaction(changes);
             return true;
         } catch (IOException | SQLException | RuntimeException e) {
             reportFailure(e);
+            // Otherwise a damaged record would count as a replica until there is space to drop it.
+            if (monitor.getState() == DiskMonitor.State.NO_SPACE && trySwitchToOverlay()) {
+                runMaintenance();
+            }
             return false;
         } finally {
             updateSlotLimit();
+            monitor.onOperationFinished();
         }
     }
 
@@ -152,18 +181,23 @@ final class Database {
             return false;
         }
         boolean replacesIndex = corrupt;
+        stepCount++;
+        monitor.onOperationStarted();
         try {
             if (replacesIndex) {
                 closeIndex();
-                StoreLayout.deleteIndex(directory);
+                isIndexFileCorrupt = true;
                 occupancy = Occupancy.EMPTY;
                 corrupt = false;
+            }
+            if (usesOverlay && stepCount % stepsPerReopen == 0) {
+                closeOverlayIfWritable();
             }
             ChunkIndex writer = index == null ? openIndex() : index;
             if (!complete) {
                 return indexRecords();
             }
-            if (++stepCount % STEPS_PER_PROBE == 0 && !isWritable()) {
+            if (stepCount % STEPS_PER_PROBE == 0 && !isWritable() && !usesOverlay) {
                 runTransaction(Transaction::probeDisk);
             }
             auditIndex(writer);
@@ -171,10 +205,14 @@ final class Database {
             return compactSlots() || hasRestoredSlots;
         } catch (IOException | SQLException | RuntimeException e) {
             reportFailure(e);
+            if (!complete && trySwitchToOverlay()) {
+                return true;
+            }
             // A fresh index that is corrupt again means a failing disk, which must not cause a busy loop.
             return corrupt && !replacesIndex;
         } finally {
             updateSlotLimit();
+            monitor.onOperationFinished();
         }
     }
 
@@ -184,8 +222,51 @@ final class Database {
         slots.close();
     }
 
+    /** Returns whether the next {@link #runMaintenance} will open an overlay in place of the index file. */
+    private boolean trySwitchToOverlay() {
+        if (corrupt || usesOverlay) {
+            return false;
+        }
+        closeIndex();
+        usesOverlay = true;
+        return true;
+    }
+
+    private void closeOverlayIfWritable() {
+        if (!monitor.hasCommitSpace()) {
+            return;
+        }
+        try {
+            slots.probeWrite(slots.getSlotCount());
+        } catch (IOException e) {
+            monitor.onFailure(e);
+            return;
+        }
+        closeIndex();
+        usesOverlay = false;
+        stepsPerReopen = Math.min(2 * stepsPerReopen, MAX_STEPS_PER_REOPEN);
+        // Keys that only the overlay had dropped return, which cached summaries and repair must notice.
+        recordFault();
+    }
+
+    private ChunkIndex openWriter() throws IOException, SQLException {
+        if (usesOverlay) {
+            return isIndexFileCorrupt || !slots.isAtPath()
+                    ? IndexOverlay.openEmpty(directory)
+                    : IndexOverlay.openOverFile(directory);
+        }
+        slots.requireWritable();
+        if (isIndexFileCorrupt) {
+            // SQLite reports a failed read as corruption, so only a disk that works may lose its index.
+            slots.probeWrite(slots.getSlotCount());
+            StoreLayout.deleteIndex(directory);
+            isIndexFileCorrupt = false;
+        }
+        return ChunkIndex.openWriter(directory);
+    }
+
     private ChunkIndex openIndex() throws IOException, SQLException {
-        ChunkIndex opened = ChunkIndex.openWriter(directory);
+        ChunkIndex opened = openWriter();
         index = opened;
         try {
             occupancy = new Occupancy(
@@ -195,8 +276,9 @@ final class Database {
             if (occupancy.slotCount() > slots.getSlotCount() || occupancy.getChunkCount() < 0) {
                 throw SqlConnection.createCorruptionError("the index describes more slots than the file has");
             }
+            maxIndexedSlotCount = usesOverlay ? occupancy.slotCount() + IndexOverlay.MAX_ADDED_SLOTS : Long.MAX_VALUE;
             for (IndexReader reader : readers) {
-                reader.replaceIndex(new ChunkIndex(directory));
+                reader.replaceIndex(usesOverlay ? opened : new ChunkIndex(directory));
             }
             return opened;
         } catch (IOException | SQLException e) {
@@ -218,6 +300,9 @@ final class Database {
     private boolean indexRecords() throws IOException, SQLException {
         long fileSlotCount = slots.getSlotCount();
         long endSlot = Math.min(fileSlotCount, occupancy.slotCount() + MAX_CHANGES_PER_TRANSACTION);
+        if (endSlot > maxIndexedSlotCount) {
+            return false;
+        }
         if (occupancy.slotCount() < endSlot) {
             runTransaction(transaction -> transaction.indexRecords(endSlot));
         }
@@ -269,25 +354,29 @@ final class Database {
 
     /** The file exceeds the quota only after an operator has lowered it. */
     private boolean needsCompaction() {
-        return occupancy.slotCount() > quotaSlotCount && occupancy.freeSlotCount() > 0;
+        return !usesOverlay && occupancy.slotCount() > quotaSlotCount && occupancy.freeSlotCount() > 0;
     }
 
     private void runTransaction(Changes changes) throws IOException, SQLException {
-        if (index == null) {
+        ChunkIndex writer = index;
+        if (writer == null) {
             throw new SQLException("the chunk index is closed");
         }
-        Transaction transaction = new Transaction(index, slots, occupancy);
-        try {
-            index.beginTransaction();
-            changes.apply(transaction);
-            occupancy = transaction.commit();
-            faultCount.addAndGet(transaction.getFaultCount());
-        } catch (IOException | SQLException | RuntimeException e) {
-            index.rollBackTransaction();
-            throw e;
+        Transaction transaction = new Transaction(writer, slots, occupancy);
+        synchronized (writer) {
+            try {
+                writer.beginTransaction();
+                changes.apply(transaction);
+                occupancy = transaction.commit();
+                faultCount.addAndGet(transaction.getFaultCount());
+            } catch (IOException | SQLException | RuntimeException e) {
+                writer.rollBackTransaction();
+                throw e;
+            }
         }
         if (transaction.hasWrittenRecords()) {
             monitor.onRecordsWritten();
+            stepsPerReopen = STEPS_PER_PROBE;
         }
     }
 

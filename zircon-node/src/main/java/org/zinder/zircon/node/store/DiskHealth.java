@@ -3,7 +3,7 @@ package org.zinder.zircon.node.store;
 /**
  * The state of the disk under a chunk store.
  *
- * @param failing whether a disk operation failed, other than for lack of space, and no write has succeeded since
+ * @param failing whether a disk operation failed, other than for lack of space, and no write has succeeded since; or one is stalled
  * @param fileSystemFull whether the file system, and not the quota, stops the store from growing
  * @param unreadableSlotCount the number of slots whose latest read failed
  */

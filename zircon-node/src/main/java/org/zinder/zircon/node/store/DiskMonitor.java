@@ -2,6 +2,9 @@ package org.zinder.zircon.node.store;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,6 +12,9 @@ import org.slf4j.LoggerFactory;
 final class DiskMonitor {
     /** With less free space than one transaction needs, a failed write says nothing about the disk. */
     private static final long MIN_COMMIT_SPACE_BYTES = 4 << 20;
+
+    /** A commit or maintenance step that takes longer shows a disk that blocks instead of failing. */
+    static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
 
@@ -23,16 +29,37 @@ final class DiskMonitor {
 
     private final Path directory;
     private final SlotFile slots;
+    private final LongSupplier nanoClock;
     private volatile State state = State.WRITABLE;
     private volatile long usableBytes = Long.MAX_VALUE;
+    private volatile OptionalLong operationStartNanos = OptionalLong.empty();
 
-    DiskMonitor(Path directory, SlotFile slots) {
+    DiskMonitor(Path directory, SlotFile slots, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.directory = directory;
         this.slots = slots;
     }
 
     State getState() {
         return state;
+    }
+
+    void onOperationStarted() {
+        operationStartNanos = OptionalLong.of(nanoClock.getAsLong());
+    }
+
+    void onOperationFinished() {
+        operationStartNanos = OptionalLong.empty();
+    }
+
+    /** Whether the running operation has exceeded {@link #STALL_TIMEOUT}. */
+    boolean isStalled() {
+        OptionalLong startNanos = operationStartNanos;
+        return startNanos.isPresent() && nanoClock.getAsLong() - startNanos.getAsLong() > STALL_TIMEOUT.toNanos();
+    }
+
+    boolean hasCommitSpace() {
+        return usableBytes >= MIN_COMMIT_SPACE_BYTES;
     }
 
     /** The latest successful measurement. */
@@ -50,7 +77,7 @@ final class DiskMonitor {
 
     void onFailure(Exception failure) {
         measureSpace();
-        raiseState(usableBytes < MIN_COMMIT_SPACE_BYTES ? State.NO_SPACE : State.FAILING, failure);
+        raiseState(hasCommitSpace() ? State.FAILING : State.NO_SPACE, failure);
     }
 
     void onQuarantineFailure(Exception failure) {

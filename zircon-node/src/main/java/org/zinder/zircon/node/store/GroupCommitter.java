@@ -35,7 +35,7 @@ final class GroupCommitter {
     }
 
     void submit(Change change, Runnable onFailure) {
-        if (queue.offer(new QueuedChange(change, onFailure))) {
+        if (!database.isStalled() && queue.offer(new QueuedChange(change, onFailure))) {
             scheduleStep();
         } else {
             onFailure.run();

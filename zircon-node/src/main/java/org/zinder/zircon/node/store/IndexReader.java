@@ -48,10 +48,16 @@ final class IndexReader {
     }
 
     private synchronized boolean tryQuery(Query query) throws IOException, SQLException {
-        if (index == null) {
+        ChunkIndex current = index;
+        if (current == null) {
             return false;
         }
-        query.run(index);
-        return true;
+        synchronized (current) {
+            if (current.isClosed()) {
+                return false;
+            }
+            query.run(current);
+            return true;
+        }
     }
 }

@@ -9,8 +9,7 @@ import org.zinder.zircon.core.model.ChunkKey;
  * permanent, and is not overwritten, since it may be transient ({@code durable}).
  */
 final class Quarantine {
-    static final String SCHEMA = "CREATE TABLE IF NOT EXISTS quarantined_slots"
-            + " (slot INTEGER PRIMARY KEY, key BLOB UNIQUE, is_replaced INTEGER NOT NULL DEFAULT 0)";
+    static final String COLUMNS = "(slot INTEGER PRIMARY KEY, key BLOB UNIQUE, is_replaced INTEGER NOT NULL DEFAULT 0)";
 
     private final SqlConnection connection;
 

@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs tasks in order on a shared pool, and yields the thread after each, so that many stores share it fairly. */
-final class SerialExecutor {
+public final class SerialExecutor {
     static final int MAX_QUEUED_TASKS = 4096;
 
     private static final Logger LOG = LoggerFactory.getLogger(SerialExecutor.class);
@@ -18,7 +18,7 @@ final class SerialExecutor {
     /** The head stays in the queue while it runs. */
     private final Queue<Runnable> tasks = new ArrayDeque<>();
 
-    SerialExecutor(Executor pool) {
+    public SerialExecutor(Executor pool) {
         this.pool = pool;
     }
 
@@ -32,7 +32,7 @@ final class SerialExecutor {
     }
 
     /** Returns false if the queue is full. */
-    boolean trySubmit(Runnable task) {
+    public boolean trySubmit(Runnable task) {
         synchronized (tasks) {
             if (tasks.size() >= MAX_QUEUED_TASKS) {
                 return false;

@@ -7,7 +7,6 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.node.identity.LockableFile;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /**
@@ -28,17 +28,40 @@ class SlotFile implements Closeable {
     static final int RECORD_SIZE_BYTES = CHUNK_OFFSET + Chunk.SIZE_BYTES;
 
     private final Path directory;
+    private final LockableFile file;
     private final FileChannel channel;
 
     SlotFile(Path directory) throws IOException {
-        Path file = directory.resolve(StoreLayout.SLOT_FILE_NAME);
-        PrivateFiles.openForWriting(file).close();
-        PrivateFiles.syncDirectory(directory);
         this.directory = directory;
-        this.channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
-        if (!tryLock(channel)) {
+        this.file = LockableFile.open(directory.resolve(StoreLayout.SLOT_FILE_NAME));
+        this.channel = file.getChannel();
+        try {
+            if (!tryLock(file)) {
+                throw new IOException("the chunk store " + directory + " is in use by another node");
+            }
+            if (!file.isReadOnly()) {
+                PrivateFiles.syncDirectory(directory);
+            }
+        } catch (IOException e) {
             channel.close();
-            throw new IOException("the chunk store " + directory + " is in use by another node");
+            throw e;
+        }
+    }
+
+    /** False after an unmount. Paths in the store's directory then lead to another file system than this file's. */
+    boolean isAtPath() {
+        return file.isAtPath();
+    }
+
+    boolean needsReopen() {
+        return file.needsReopen();
+    }
+
+    /** Throws if the file is open for reading only, or no longer belongs to the index at the store's path. */
+    void requireWritable() throws IOException {
+        file.requireWritable();
+        if (!isAtPath()) {
+            throw new IOException("the open " + StoreLayout.SLOT_FILE_NAME + " is no longer in " + directory);
         }
     }
 
@@ -85,9 +108,15 @@ class SlotFile implements Closeable {
         writeBuffer(slot, buffer);
     }
 
-    /** Fills {@code slot} with zeros, which are no valid record. */
-    void clear(long slot) throws IOException {
-        writeBuffer(slot, ByteBuffer.allocate(RECORD_SIZE_BYTES));
+    /** Syncs a slot of zeros, which are no valid record, after {@code slotCount} slots, and truncates the file to those. */
+    void probeWrite(long slotCount) throws IOException {
+        requireWritable();
+        try {
+            writeBuffer(slotCount, ByteBuffer.allocate(RECORD_SIZE_BYTES));
+            sync();
+        } finally {
+            truncate(slotCount);
+        }
     }
 
     /** Returns the number of bytes read, or -1 at the end of the file. */
@@ -129,9 +158,9 @@ class SlotFile implements Closeable {
         }
     }
 
-    private static boolean tryLock(FileChannel channel) throws IOException {
+    private static boolean tryLock(LockableFile file) throws IOException {
         try {
-            return channel.tryLock() != null;
+            return file.getChannel().tryLock(0, Long.MAX_VALUE, file.isReadOnly()) != null;
         } catch (OverlappingFileLockException e) {
             return false;
         }

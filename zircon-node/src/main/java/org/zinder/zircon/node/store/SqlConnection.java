@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -26,12 +27,16 @@ final class SqlConnection implements AutoCloseable {
      */
     private static final String URI_OPTIONS = File.separatorChar == '/' ? "?vfs=unix-excl" : "";
 
-    /** Every statement is fixed and valid, so each of these codes means that the file's contents are wrong. */
+    /**
+     * Every statement is fixed and valid, so each of these codes means that the file's contents are wrong. The writer
+     * has opened the file for writing, so {@code SQLITE_READONLY} means a damaged write version in the header.
+     */
     private static final Set<Integer> CORRUPTION_CODES = Set.of(
             SQLiteErrorCode.SQLITE_CORRUPT.code,
             SQLiteErrorCode.SQLITE_NOTADB.code,
             SQLiteErrorCode.SQLITE_CONSTRAINT.code,
             SQLiteErrorCode.SQLITE_MISMATCH.code,
+            SQLiteErrorCode.SQLITE_READONLY.code,
             SQLiteErrorCode.SQLITE_ERROR.code);
 
     private final Connection connection;
@@ -42,17 +47,44 @@ final class SqlConnection implements AutoCloseable {
     }
 
     SqlConnection(Path file) throws SQLException {
+        // The driver reads a question mark in a plain path as the start of its options. A URI escapes it.
+        this(file.toUri() + URI_OPTIONS, SQLiteConfig.LockingMode.NORMAL);
+    }
+
+    private SqlConnection(String uri, SQLiteConfig.LockingMode lockingMode) throws SQLException {
         SQLiteConfig config = new SQLiteConfig();
-        // In WAL mode only FULL syncs at each commit.
-        config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
-        config.setCacheSize(-PAGE_CACHE_KIBIBYTES);
+        config.setLockingMode(lockingMode);
         config.setTempStore(SQLiteConfig.TempStore.MEMORY);
         config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
         config.setGetGeneratedKeys(false);
-        // The driver reads a question mark in a plain path as the start of its options. A URI escapes it.
-        connection = config.createConnection("jdbc:sqlite:" + file.toUri() + URI_OPTIONS);
-        // On macOS only this flushes the drive's cache. The driver's enableFullSync misspells it, which SQLite ignores.
-        executeOnce("PRAGMA fullfsync = ON");
+        connection = config.createConnection("jdbc:sqlite:" + uri);
+        try {
+            // These read the file, so they must follow the locking mode. The driver applies its settings in any order.
+            executeOnce("PRAGMA cache_size = " + -PAGE_CACHE_KIBIBYTES);
+            // In WAL mode only FULL syncs at each commit.
+            executeOnce("PRAGMA synchronous = FULL");
+            // On macOS only this flushes the drive's cache. The driver's enableFullSync misspells it, which SQLite
+            // ignores.
+            executeOnce("PRAGMA fullfsync = ON");
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Opens a database that nothing changes meanwhile, and creates no file. A read-only connection keeps the index of a
+     * write-ahead log on the heap only in exclusive mode, whose lock only the VFS {@code unix-none} grants it.
+     */
+    static SqlConnection openReadOnly(Path file, boolean hasLog) throws SQLException {
+        String vfs = File.separatorChar == '/' ? "unix-none" : "win32-none";
+        return new SqlConnection(
+                file.toUri() + "?mode=ro&" + (hasLog ? "vfs=" + vfs : "immutable=1"),
+                SQLiteConfig.LockingMode.EXCLUSIVE);
+    }
+
+    static SqlConnection openInMemory() throws SQLException {
+        return new SqlConnection(":memory:", SQLiteConfig.LockingMode.NORMAL);
     }
 
     static boolean isCorruption(Exception failure) {
@@ -67,6 +99,12 @@ final class SqlConnection implements AutoCloseable {
     void executeOnce(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
+        }
+    }
+
+    void executeAll(List<String> sqlStatements) throws SQLException {
+        for (String sql : sqlStatements) {
+            executeOnce(sql);
         }
     }
 

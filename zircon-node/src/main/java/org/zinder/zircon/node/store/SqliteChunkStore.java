@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.model.Arc;
@@ -41,11 +42,21 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private volatile long lastMaintenanceNanos = System.nanoTime();
 
     SqliteChunkStore(Path directory, SlotFile slots, long quotaBytes, Executor ioExecutor, Executor nodeThread) {
+        this(directory, slots, quotaBytes, ioExecutor, nodeThread, System::nanoTime);
+    }
+
+    SqliteChunkStore(
+            Path directory,
+            SlotFile slots,
+            long quotaBytes,
+            Executor ioExecutor,
+            Executor nodeThread,
+            LongSupplier nanoClock) {
         this.slots = slots;
         this.nodeThread = nodeThread;
         this.lookups = new IndexReader(ioExecutor, this::reportFailure);
         this.scans = new IndexReader(ioExecutor, this::reportFailure);
-        this.database = new Database(directory, slots, quotaBytes, List.of(lookups, scans));
+        this.database = new Database(directory, slots, quotaBytes, List.of(lookups, scans), nanoClock);
         this.committer = new GroupCommitter(database, ioExecutor);
         for (int step = 0; database.runMaintenance(); step++) {
             if (step == MAX_STEPS_AT_OPEN) {
@@ -56,7 +67,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     }
 
     /**
-     * Opens or creates a store. A corrupt index or a full disk does not make this fail.
+     * Opens or creates a store. A corrupt index, or a full or read-only disk, does not make this fail.
      *
      * @param quotaBytes the limit of the total size of the files in {@code directory}
      * @param ioExecutor runs blocking disk operations; reads pass commits only if it has several threads
@@ -174,6 +185,11 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
 
     public DiskHealth getHealth() {
         return database.getHealth();
+    }
+
+    /** Whether the disk has been mounted again, so that only a new instance can use it. Accesses the file system. */
+    public boolean needsReopen() {
+        return slots.needsReopen();
     }
 
     /** Waits for the running commit. Queued and later operations fail. */

@@ -36,8 +36,11 @@ final class Transaction {
         this.quarantinedSlotCount = occupancy.quarantinedSlotCount();
     }
 
-    /** Returns false if the chunk is new and no slot below {@code slotLimit} is available. */
+    /** Returns false if the index is not durable, or the chunk is new and no slot below {@code slotLimit} is available. */
     boolean putChunk(StampedChunk stampedChunk, long slotLimit) throws IOException, SQLException {
+        if (!index.isDurable()) {
+            return false;
+        }
         OptionalLong existingSlot = index.findSlot(stampedChunk.getKey());
         if (existingSlot.isPresent()) {
             StampedChunk stored = verifySlot(existingSlot.getAsLong(), stampedChunk.getKey());
@@ -120,9 +123,7 @@ final class Transaction {
     /** Writes to both files and changes no chunk, to learn whether a failed disk works again. */
     void probeDisk() throws IOException, SQLException {
         needsSync = true;
-        slots.clear(slotCount);
-        slots.sync();
-        slots.truncate(slotCount);
+        slots.probeWrite(slotCount);
         index.rewriteHeader();
     }
 
@@ -174,7 +175,7 @@ final class Transaction {
             index.insertChunk(stored.getKey(), slot);
             quarantine.markReplaced(stored.getKey());
             // The process that wrote the record may have died before its fsync.
-            needsSync = true;
+            needsSync = index.isDurable();
         }
         return true;
     }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +94,26 @@ class FileStateStoreTest {
             assertThat(second.openStore(Runnable::run).load().hasColorConflict())
                     .isTrue();
         }
+    }
+
+    @Test
+    void saveDuringABlockedWriteOccupiesNoSecondDiskThread() throws IOException {
+        List<Runnable> tasks = new ArrayList<>();
+        List<Integer> queuedTaskCounts = new ArrayList<>();
+        AtomicReference<FileStateStore> store = new AtomicReference<>();
+        store.set(new FileStateStore(directory.resolve("state.json"), tasks::add, state -> {
+            if (state.equals(createState(1))) {
+                store.get().save(createState(2));
+            }
+            queuedTaskCounts.add(tasks.size());
+        }));
+
+        store.get().save(createState(1));
+        while (!tasks.isEmpty()) {
+            tasks.removeFirst().run();
+        }
+
+        assertThat(queuedTaskCounts).containsExactly(0, 0);
     }
 
     @Test

@@ -44,13 +44,19 @@ class FullFileSystemTest {
 
     @Test
     void nodeStartsAndServesItsChunksOnAFullFileSystem(@TempDir Path directory) throws Exception {
+        runOnTmpfs(getClass(), directory);
+    }
+
+    /** Mounts a tmpfs at {@code directory}, and runs {@code mainClass} with that path and {@code arguments}. */
+    static void runOnTmpfs(Class<?> mainClass, Path directory, String... arguments) throws Exception {
         List<String> prefix = List.of("sh", "-c", MOUNT_AND_RUN, directory.toString());
         ProcessBuilder probe = new ProcessBuilder("true");
         probe.command().addAll(0, prefix);
         assumeTrue(probe.start().waitFor() == 0, "needs permission to create user and mount namespaces");
 
         ProcessBuilder builder =
-                NodeJvm.createProcessBuilder(List.of(), getClass().getName(), List.of(directory.toString()));
+                NodeJvm.createProcessBuilder(List.of(), mainClass.getName(), List.of(directory.toString()));
+        builder.command().addAll(List.of(arguments));
         builder.command().addAll(0, prefix);
         Process process = builder.redirectErrorStream(true).start();
         try {
@@ -107,11 +113,11 @@ class FullFileSystemTest {
         }
     }
 
-    private static SqliteChunkStore openStore(DataDirectory layout) throws IOException {
+    static SqliteChunkStore openStore(DataDirectory layout) throws IOException {
         return SqliteChunkStore.open(layout.getChunkStorePath(), 1L << 30, ForkJoinPool.commonPool(), Runnable::run);
     }
 
-    private static void fillFileSystem(Path filler) {
+    static void fillFileSystem(Path filler) {
         byte[] block = new byte[1 << 20];
         assertThatIOException().isThrownBy(() -> {
             for (int size = 0; size <= FILE_SYSTEM_BYTES; size += block.length) {
@@ -120,7 +126,7 @@ class FullFileSystemTest {
         });
     }
 
-    private static <T> T awaitResult(Consumer<Consumer<T>> operation) {
+    static <T> T awaitResult(Consumer<Consumer<T>> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
         operation.accept(result::complete);
         return result.join();

@@ -1,10 +1,13 @@
 package org.zinder.zircon.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -111,6 +114,31 @@ class ZirconNodeTest {
             assertThat(node.getApiEndpoint().token()).isEqualTo("0".repeat(63) + "1");
             assertThat(node.getStatus().bandwidth().uploadLimitBytesPerSecond()).isEqualTo(1_000_000);
         }
+    }
+
+    @Test
+    void firstStartSavesTheInviteAndTheOptionsTogetherOrNeither() throws IOException {
+        Path inviteFile = directory.resolve("node.invite");
+        Authority.createInMemory(seeds, 12).mintInvite(Role.VOLUNTEER).write(inviteFile);
+        DataDirectory layout = new DataDirectory(dataDirectory);
+        try (ServerSocket otherProgram = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            ConfigLoader failing = new ConfigLoader(
+                    dataDirectory,
+                    Map.of(ConfigKey.LISTEN, "127.0.0.1:0", ConfigKey.API, "127.0.0.1:" + otherProgram.getLocalPort()));
+            assertThatIOException()
+                    .isThrownBy(() -> ZirconNode.start(failing.load(inviteFile), failing))
+                    .withMessageContaining("--api");
+        }
+        assertThat(List.of(layout.getInviteFile(), layout.getConfigFile(), layout.getStateFile()))
+                .noneMatch(Files::exists);
+
+        ConfigLoader loader =
+                new ConfigLoader(dataDirectory, Map.of(ConfigKey.LISTEN, "127.0.0.1:0", ConfigKey.STORAGE, "100MB"));
+        ZirconNode.start(loader.load(inviteFile), loader).close();
+
+        assertThat(layout.getInviteFile()).exists();
+        assertThat(new ConfigLoader(dataDirectory, Map.of()).load(null).storageBytes())
+                .isEqualTo(100_000_000);
     }
 
     private ZirconNode startNode(Role role) throws IOException {

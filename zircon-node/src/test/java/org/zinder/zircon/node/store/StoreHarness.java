@@ -27,6 +27,7 @@ final class StoreHarness implements AutoCloseable {
     final Queue<Runnable> tasks = new ArrayDeque<>();
     final FaultySlotFile slots;
     final SqliteChunkStore store;
+    long nanoTime;
 
     StoreHarness(Path directory) throws IOException {
         this(directory, LARGE_QUOTA_BYTES);
@@ -40,7 +41,7 @@ final class StoreHarness implements AutoCloseable {
         StoreLayout.prepareDirectory(directory);
         slots = new FaultySlotFile(directory);
         slots.isSlotUnreadable = isSlotUnreadable;
-        store = new SqliteChunkStore(directory, slots, quotaBytes, tasks::add, tasks::add);
+        store = new SqliteChunkStore(directory, slots, quotaBytes, tasks::add, tasks::add, () -> nanoTime);
     }
 
     static StampedChunk createChunk(long seed) {
