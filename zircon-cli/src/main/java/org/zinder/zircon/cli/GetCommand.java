@@ -54,7 +54,12 @@ final class GetCommand extends LinkCommand {
             writeToStream(target, StandardStreams.openOutput());
         } else if (descriptor.isPresent() && Files.isRegularFile(path)) {
             // The shell has opened the file, so it must be neither replaced nor truncated.
+            InheritedDescriptor inherited = new InheritedDescriptor(descriptor.getAsInt());
+            if (!inherited.isWritable()) {
+                throw new IllegalArgumentException(path + " is not open for writing");
+            }
             writeInPlace(target, path, StandardOpenOption.APPEND);
+            inherited.seekToEnd();
         } else if (isSpecialFile(path)) {
             // Renaming would replace the device or pipe itself, such as /dev/null.
             writeInPlace(target, path, StandardOpenOption.WRITE);

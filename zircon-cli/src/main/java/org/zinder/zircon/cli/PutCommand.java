@@ -1,7 +1,9 @@
 package org.zinder.zircon.cli;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -16,6 +18,7 @@ import org.zinder.zircon.node.client.LocalSource;
 import org.zinder.zircon.node.client.Uploader;
 import org.zinder.zircon.node.collection.CollectionUpdate;
 import org.zinder.zircon.node.config.Units;
+import org.zinder.zircon.node.identity.SecretFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -89,12 +92,24 @@ final class PutCommand extends SourceCommand {
                 return uploader.upload(source);
             }
             if (path.toString().equals(STANDARD_STREAM)) {
-                return uploader.upload(metadata, StandardStreams.getInput());
+                return uploader.upload(metadata, checkStream(StandardStreams.getInput()));
             }
             try (InputStream pipe = Files.newInputStream(path)) {
-                return uploader.upload(metadata, pipe);
+                return uploader.upload(metadata, checkStream(pipe));
             }
         }
+    }
+
+    /** Returns the whole of {@code stream}, after checking its start for a secret. */
+    private InputStream checkStream(InputStream stream) throws IOException {
+        byte[] start = stream.readNBytes(SecretFiles.MAX_FILE_BYTES + 1);
+        InputStream head = new ByteArrayInputStream(start);
+        if (start.length > SecretFiles.MAX_FILE_BYTES) {
+            return new SequenceInputStream(head, stream);
+        }
+        SecretFiles.findSecret(path, new ByteArrayInputStream(start))
+                .ifPresent(secret -> checkSecret(secret, ContentKind.FILE));
+        return head;
     }
 
     private Report publishEdition(NameKey nameKey, FileLink link, Metadata metadata) throws IOException {

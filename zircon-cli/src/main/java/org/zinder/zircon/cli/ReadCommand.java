@@ -97,6 +97,7 @@ abstract class ReadCommand extends TransferCommand {
             if (resolved.equals(pasted)) {
                 throw e;
             }
+            printNotice("the link has no path '" + pasted.path() + "'; using '" + resolved.path() + "'");
             return reader.readTarget(resolved);
         }
     }

@@ -52,15 +52,8 @@ abstract class SourceCommand extends PublishCommand {
             throw new IllegalArgumentException(
                     "PATH includes the private key " + nameKeyFile + "; move the key elsewhere, or use --exclude");
         }
-        if (source.findSecret().orElse(null) instanceof SecretFiles.Secret secret) {
-            String problem = secret.file() + " holds " + secret.description();
-            if (!permitsSecretFile() || source.getMetadata().kind() == ContentKind.DIRECTORY) {
-                throw new IllegalArgumentException(
-                        problem
-                                + "; move it elsewhere, or use --exclude. To share it, publish it by itself with 'zircon put FILE'");
-            }
-            printNotice(problem + ", which anyone with the link can use");
-        }
+        source.findSecret()
+                .ifPresent(secret -> checkSecret(secret, source.getMetadata().kind()));
         source.getSkippedPaths().forEach((skippedPath, reason) -> {
             switch (reason) {
                 case HIDDEN ->
@@ -82,5 +75,16 @@ abstract class SourceCommand extends PublishCommand {
             }
         }
         return update;
+    }
+
+    /** Refuses {@code secret}, or warns of it if it is published by itself. */
+    final void checkSecret(SecretFiles.Secret secret, ContentKind sourceKind) {
+        String problem = secret.file() + " holds " + secret.description();
+        if (!permitsSecretFile() || sourceKind == ContentKind.DIRECTORY) {
+            throw new IllegalArgumentException(
+                    problem
+                            + "; move it elsewhere, or use --exclude. To share it, publish it by itself with 'zircon put FILE'");
+        }
+        printNotice(problem + ", which anyone with the link can use");
     }
 }

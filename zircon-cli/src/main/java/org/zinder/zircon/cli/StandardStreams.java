@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.zinder.zircon.node.files.FileErrors;
@@ -24,7 +25,8 @@ final class StandardStreams {
     /** The limit of Linux. */
     private static final int MAX_SYMBOLIC_LINK_COUNT = 40;
 
-    private static final Path DESCRIPTOR_DIRECTORY = Path.of("/dev/fd");
+    private static final List<Path> DESCRIPTOR_DIRECTORIES =
+            List.of(Path.of("/dev/fd"), Path.of("/proc/thread-self/fd"));
     private static final Path INPUT_PATH = Path.of("/dev/stdin");
     private static final Path OUTPUT_PATH = Path.of("/dev/stdout");
 
@@ -67,9 +69,10 @@ final class StandardStreams {
         for (int count = 0;
                 count < MAX_SYMBOLIC_LINK_COUNT && Files.isSymbolicLink(link) && !Files.isDirectory(link);
                 count++) {
-            if (Files.isDirectory(DESCRIPTOR_DIRECTORY)
-                    && Files.isSameFile(link.resolveSibling("."), DESCRIPTOR_DIRECTORY)) {
-                return OptionalInt.of(Integer.parseInt(String.valueOf(link.getFileName())));
+            for (Path directory : DESCRIPTOR_DIRECTORIES) {
+                if (Files.isDirectory(directory) && Files.isSameFile(link.resolveSibling("."), directory)) {
+                    return OptionalInt.of(Integer.parseInt(String.valueOf(link.getFileName())));
+                }
             }
             link = link.resolveSibling(Files.readSymbolicLink(link));
         }

@@ -101,6 +101,31 @@ class TransferCommandsTest {
     }
 
     @Test
+    void keyOnStandardInputIsNotPublishedUnderItsName() throws Exception {
+        String key = NameKeyFile.toText(NameKeyFile.create(directory.resolve("site.key")));
+
+        Outcome outcome = runProcess(key, "put", "-", "--name-key", "site.key", "--data-dir", publisherDirectory);
+
+        assertThat(outcome.exitCode()).isEqualTo(2);
+        assertThat(outcome.stderr()).contains("holds the private key of a name");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void downloadAdvancesADescriptorAndRespectsItsMode() throws Exception {
+        String link =
+                runProcess("text", "put", "-", "--data-dir", publisherDirectory).getOutput();
+        String script =
+                "{ printf A >&3; \"$@\" /dev/fd/3; printf B >&3; } 3>out; \"$@\" /dev/fd/3 3<out || \"$@\" /proc/thread-self/fd/1 >>out";
+        ProcessBuilder builder = NodeJvm.createProcessBuilder(
+                List.of(), ZirconCommand.class.getName(), List.of("get", link, "--data-dir", readerDirectory, "-o"));
+        builder.command().addAll(0, List.of("bash", "-ec", script, "bash"));
+
+        assertThat(builder.directory(directory.toFile()).start().waitFor()).isZero();
+        assertThat(directory.resolve("out")).hasContent("AtextBtext");
+    }
+
+    @Test
     void copyOfAKeyOrAnInviteIsNotPublishedWithADirectory() throws Exception {
         String key = NameKeyFile.toText(NameKeyFile.create(directory.resolve("site.key")));
         Path copy = Files.createDirectory(directory.resolve("site")).resolve("notes.txt");

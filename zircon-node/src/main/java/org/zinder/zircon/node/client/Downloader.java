@@ -105,8 +105,21 @@ public final class Downloader {
         } catch (TransferException e) {
             Optional<String> lostPath =
                     e.getReason() == TransferException.Reason.NOT_FOUND ? findFirstFile(target) : Optional.empty();
+            // A lost page of the listing fails the request too.
+            if (lostPath.isPresent() && !isFirstByteLost(new LinkTarget(target.link(), lostPath.get()))) {
+                throw e;
+            }
             throw lostPath.map(path -> DirectoryExtractor.describeLostFile(path, e))
                     .orElse(e);
+        }
+    }
+
+    private boolean isFirstByteLost(LinkTarget file) throws IOException {
+        try {
+            client.open(file, 0, 1).body().close();
+            return false;
+        } catch (TransferException e) {
+            return e.getReason() == TransferException.Reason.NOT_FOUND;
         }
     }
 

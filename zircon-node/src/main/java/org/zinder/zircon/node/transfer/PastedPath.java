@@ -2,6 +2,7 @@ package org.zinder.zircon.node.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.net.URLDecoder;
 import java.text.Normalizer;
 import java.util.LinkedHashSet;
@@ -39,14 +40,25 @@ final class PastedPath {
     private PastedPath() {}
 
     /** Starts with {@code path} itself, so that an exact match wins, and continues with the smallest changes. */
-    static List<String> listSpellings(String path) {
+    static List<String> listSpellings(String path, PathResolver.PathLookup lookup) throws IOException {
         SequencedSet<String> spellings = new LinkedHashSet<>();
-        for (String text : List.of(path, decodePercent(path))) {
-            addPrefixes(text, spellings);
-            addPrefixes(
-                    SPACE.matcher(INVISIBLE_CHARACTER.matcher(text).replaceAll(""))
-                            .replaceAll(" "),
-                    spellings);
+        List<String> texts = Stream.of(path, decodePercent(path))
+                .flatMap(text -> Stream.of(
+                        text,
+                        SPACE.matcher(INVISIBLE_CHARACTER.matcher(text).replaceAll(""))
+                                .replaceAll(" ")))
+                .distinct()
+                .toList();
+        texts.forEach(text -> addPrefixes(text, spellings));
+        for (String text : texts) {
+            for (MatchResult extension : listNameEndings(text)) {
+                int slashIndex = text.indexOf('/', extension.end());
+                if (slashIndex < 0
+                        || PathResolver.findNormalForm(lookup, text.substring(0, slashIndex))
+                                .isEmpty()) {
+                    spellings.add(text.substring(0, extension.end()));
+                }
+            }
         }
         return List.copyOf(spellings);
     }
@@ -74,18 +86,24 @@ final class PastedPath {
         for (int keptCount = trailingCount; keptCount >= 0; keptCount--) {
             spellings.add(text.substring(0, text.offsetByCodePoints(end, keptCount)));
         }
-        // Only an extension shows where a name ends and a sentence continues: "Volume 2" must not open "Volume".
-        EXTENSION
+    }
+
+    /** Only an extension shows where a name ends and a sentence continues: "Volume 2" must not open "Volume". */
+    private static List<MatchResult> listNameEndings(String text) {
+        return EXTENSION
                 .matcher(text)
                 .results()
-                .map(MatchResult::end)
                 .limit(MAX_EXTENSION_COUNT)
-                .filter(nameEnd ->
-                        SENTENCE_REST.matcher(text.substring(nameEnd)).matches()
-                                && !NAME_REST.matcher(text.substring(nameEnd)).matches())
+                .filter(extension -> isSentence(text.substring(extension.end()), extension.group()))
                 .toList()
-                .reversed()
-                .forEach(nameEnd -> spellings.add(text.substring(0, nameEnd)));
+                .reversed();
+    }
+
+    /** If {@code rest} ends in {@code extension} too, it is taken for the rest of a name however many words it has. */
+    private static boolean isSentence(String rest, String extension) {
+        return SENTENCE_REST.matcher(rest).matches()
+                && !NAME_REST.matcher(rest).matches()
+                && !rest.matches("(?is).*" + Pattern.quote(extension) + TRAILING_CHARACTER + "*");
     }
 
     private static String decodePercent(String path) {

@@ -30,7 +30,7 @@ public final class PathResolver {
     public static LinkTarget resolvePath(Publication publication, LinkTarget pasted) throws IOException {
         PathResolver resolver =
                 new PathResolver(path -> publication.findFile(path).isPresent() || publication.containsDirectory(path));
-        for (String spelling : PastedPath.listSpellings(pasted.path())) {
+        for (String spelling : PastedPath.listSpellings(pasted.path(), resolver.lookup)) {
             Optional<String> path = resolver.findInAnyNormalForm(spelling);
             if (path.isPresent()) {
                 return new LinkTarget(pasted.link(), path.get());

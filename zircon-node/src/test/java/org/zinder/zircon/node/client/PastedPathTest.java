@@ -20,6 +20,8 @@ class PastedPathTest extends ClientFixture {
     void publishDirectory() throws IOException {
         createFiles(
                 "a b.pdf",
+                "a b.pdf scans/1",
+                "a b.pdf read out loud.mp3",
                 "c++ (1)",
                 "etc",
                 "etc.",
@@ -47,7 +49,8 @@ class PastedPathTest extends ClientFixture {
         "a b.pdf，很好看。, a b.pdf",
         "a b.pdf at 8 p.m. tonight, a b.pdf",
         "a b.pdf and/or save it, a b.pdf",
-        "a b.pdf see also notes.pdf, a b.pdf",
+        "a b.pdf see also notes.txt, a b.pdf",
+        "a b.pdf read out lo\u200eud.mp3, a b.pdf read out loud.mp3",
         "a b.pdf—it is good, a b.pdf",
         "c++%20(1)., c++ (1)",
         "100%.html., 100%.html",
@@ -79,6 +82,8 @@ class PastedPathTest extends ClientFixture {
                 "a b.pdf copy.pdf",
                 "a b.pdf copy 2.pdf.",
                 "a b.pdf old/1",
+                "a b.pdf (signed by the minister).pdf",
+                "a b.pdf scans/page 2",
                 "cafe",
                 "caf\u00e9/missing"
             })
