@@ -19,7 +19,7 @@ sender's peers. The count is of sealed requests, so a fetch that is sent again c
 | The reader probes the key itself | 0 | 0 |
 | The reader routes a count of the key itself | 2 | 0 |
 
-3a9c5ba added lookups to the check; I did not repeat that plant. Queries that the reader itself sends are still not followed.
+3a9c5ba added lookups to the check; I did not repeat that plant. Queries that the reader itself sends are [followed in part](bug-lenient-privacy-checks.md).
 
 My first plants were in `FetchCoordinator` and were never reported. At 32 nodes the last hop nearly always holds the
 chunk, so that class probably did not run. A plant needs a positive control too.

@@ -98,7 +98,7 @@ public final class ProtocolNode {
                 counters);
         this.tunnels = new Tunnels(host, peers, dialer, router, wiring, ring.getGuardDirectory(), wiring, counters);
         this.client = new Client(host, tunnels, self, settings.replicaCount(), counters);
-        this.decoys = new DecoyScheduler(host, client);
+        this.decoys = new DecoyScheduler(host, client, self.color(), ring::getNeighbors);
     }
 
     /** Starts listening and joins the network. */
@@ -257,6 +257,7 @@ public final class ProtocolNode {
                 case ContactNotice _ -> ring.onContactNotice(peer);
                 case QuorumNotice _ -> ring.onQuorumNotice(peer);
                 case Message.TunnelCancel cancel -> tunnels.handleCancel(peer, cancel);
+                case Message.DecoyOffer offer -> decoys.handleOffer(peer, offer);
                 case Message.TunnelClose close -> tunnels.handleClose(peer, close);
                 case BulletinMessage bulletinMessage -> bulletins.handleMessage(peer, bulletinMessage);
                 case StorageNotice notice
@@ -306,8 +307,8 @@ public final class ProtocolNode {
         }
 
         @Override
-        public void onDownloadServed(int chunkCount, double share) {
-            decoys.offerDecoy(chunkCount, share);
+        public void onDownloadServed(int chunkCount, double share, ColorSet decoyColors) {
+            decoys.offerDecoy(chunkCount, share, decoyColors);
         }
 
         @Override

@@ -11,6 +11,7 @@ public sealed interface Message
                 Message.TunnelFrame,
                 Message.TunnelClose,
                 Message.TunnelCancel,
+                Message.DecoyOffer,
                 BulletinMessage,
                 PeerStatus,
                 RenewalMessage,
@@ -38,4 +39,7 @@ public sealed interface Message
 
     /** Travels toward the exit. The reader needs no answer to any request that she has sent through the tunnel. */
     record TunnelCancel(int tunnelId) implements Message {}
+
+    /** Asks a ring neighbor to imitate a download of {@code chunkCount} chunks that the sender served as an exit. */
+    record DecoyOffer(int chunkCount) implements Message {}
 }

@@ -2,8 +2,11 @@ package org.zinder.zircon.core.transfer;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.Client;
 import org.zinder.zircon.core.file.BlockPosition;
@@ -12,46 +15,81 @@ import org.zinder.zircon.core.file.FileLayout;
 import org.zinder.zircon.core.file.Stripe;
 import org.zinder.zircon.core.file.TreeDecoder;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.TrafficClass;
+import org.zinder.zircon.core.link.Peer;
+import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.KeySlot;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Padding;
 
 /**
- * Imitates downloads that this node served as an exit, by reading a file of {@link Padding} of the same size. A guard can
+ * Imitates downloads that ring neighbors served as exits, by reading a file of {@link Padding} of the same size. A guard can
  * tell that its neighbor started a download, but not whether a user did ({@code deniable}). Decoys have the sizes of the
  * network's real downloads, and are at most as frequent. See {@code journal/decoy-downloads.md}.
  */
 public final class DecoyScheduler {
-    /** One decoy is pending at a time, so this also bounds their rate at any load. */
-    private static final Duration MEAN_DELAY = Duration.ofMinutes(20);
+    /** One decoy of each size class is pending at a time, so this also bounds their rate at any load. */
+    private static final Duration MEAN_DELAY = Duration.ofMinutes(15);
 
     /** A decoy is postponed if a task waits longer than this for the processor, or a message for the uplink. */
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
     private final Host host;
     private final Client client;
-    private boolean pending;
+    private final Color ownColor;
+    private final Supplier<List<Peer>> ringNeighbors;
 
-    public DecoyScheduler(Host host, Client client) {
+    /** The sender of each pending decoy. Small decoys cannot displace large ones, and a neighbor causes one at a time. */
+    private final Map<Long, NodeId> senderBySizeClass = new HashMap<>(0);
+
+    public DecoyScheduler(Host host, Client client, Color ownColor, Supplier<List<Peer>> ringNeighbors) {
         this.host = host;
         this.client = client;
+        this.ownColor = ownColor;
+        this.ringNeighbors = ringNeighbors;
     }
 
-    /** Schedules a decoy of {@code chunkCount} chunks, parity included, with {@code probability}. */
-    public void offerDecoy(int chunkCount, double probability) {
-        if (!pending && host.random().nextDouble() < probability) {
-            pending = true;
-            scheduleDecoy(createLayout(chunkCount));
+    /**
+     * With {@code probability}, asks a ring neighbor of {@code colors} for a decoy of {@code chunkCount} chunks, parity
+     * included. Exits are drawn by uplink and neighbors are not, so slow nodes get as many decoys as fast ones.
+     */
+    public void offerDecoy(int chunkCount, double probability, ColorSet colors) {
+        if (host.random().nextDouble() >= probability) {
+            return;
+        }
+        List<Peer> candidates = ringNeighbors.get().stream()
+                .filter(peer -> peer.getColor() != ownColor && colors.contains(peer.getColor()))
+                .toList();
+        if (!candidates.isEmpty()) {
+            candidates
+                    .get(host.random().nextInt(candidates.size()))
+                    .send(new Message.DecoyOffer(chunkCount), TrafficClass.CONTROL);
         }
     }
 
-    private void scheduleDecoy(FileLayout layout) {
+    /** Ignores this node's own color, because a guard would recognize a decoy that it has asked for. */
+    public void handleOffer(Peer sender, Message.DecoyOffer offer) {
+        int chunkCount = Math.clamp(offer.chunkCount(), 1, KeySlot.COUNT_PER_CHUNK);
+        long sizeClass = Math.round(StrictMath.log(chunkCount) / StrictMath.log(2));
+        NodeId senderId = sender.getMember().id();
+        if (sender.getColor() != ownColor
+                && ringNeighbors.get().contains(sender)
+                && !senderBySizeClass.containsValue(senderId)
+                && senderBySizeClass.putIfAbsent(sizeClass, senderId) == null) {
+            scheduleDecoy(createLayout(chunkCount), sizeClass);
+        }
+    }
+
+    private void scheduleDecoy(FileLayout layout, long sizeClass) {
         host.scheduler().schedule((long) (MEAN_DELAY.toNanos() * host.random().nextExponential()), () -> {
             if (client.isIdle() && !isOverloaded()) {
-                startDecoy(layout);
+                startDecoy(layout, sizeClass);
             } else {
-                scheduleDecoy(layout);
+                scheduleDecoy(layout, sizeClass);
             }
         });
     }
@@ -60,23 +98,24 @@ public final class DecoyScheduler {
         return Math.max(host.transport().getLagNanos(), host.transport().getQueueDelayNanos()) > MAX_WAIT_NANOS;
     }
 
-    private void startDecoy(FileLayout layout) {
+    private void startDecoy(FileLayout layout, long sizeClass) {
         ChunkSession session = client.openSession();
         ReadAheadBudget budget =
                 new ReadAheadBudget(host.scheduler()::getNanoTime, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
         discardBlocks(
                 session,
-                new FileReader(session, new PaddingDecoder(), budget).openRange(layout, 0, layout.getBlockCount(0)));
+                new FileReader(session, new PaddingDecoder(), budget).openRange(layout, 0, layout.getBlockCount(0)),
+                sizeClass);
     }
 
-    private void discardBlocks(ChunkSession session, RangeReader range) {
+    private void discardBlocks(ChunkSession session, RangeReader range, long sizeClass) {
         range.read(result -> {
             if (result instanceof ReadResult.Success && range.hasRemaining()) {
-                discardBlocks(session, range);
+                discardBlocks(session, range, sizeClass);
             } else {
                 range.cancel();
                 session.close();
-                pending = false;
+                senderBySizeClass.remove(sizeClass);
             }
         });
     }

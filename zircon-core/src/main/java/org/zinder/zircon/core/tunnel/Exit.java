@@ -13,6 +13,7 @@ import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.KeyPath;
 import org.zinder.zircon.core.model.Opaque;
@@ -36,6 +37,9 @@ final class Exit implements Segment.Receiver {
     /** The parents that have arrived, for as long as a request is open. */
     private final Map<KeyPath, Answer> parents = new HashMap<>(0);
 
+    /** Excludes the reader's color, whose guards must not learn the exit, and that of the middle, which may be the reader. */
+    private ColorSet decoyColors;
+
     private int openRequestCount;
     private int cancellationCount;
     private boolean closed;
@@ -56,6 +60,7 @@ final class Exit implements Segment.Receiver {
         this.context = context;
         this.fetcher = new ExitFetcher(context.scheduler(), context.router(), context.latencies(), context.counters());
         this.cipher = cipher;
+        this.decoyColors = ColorSet.ALL.without(middle.getColor());
         this.segment = context.segmentTable().addInboundSegment(middle, tunnelId, this);
         this.expiry = context.scheduler().schedule(Tunnels.MAX_TUNNEL_LIFETIME, this::close);
     }
@@ -92,6 +97,11 @@ final class Exit implements Segment.Receiver {
 
     private void handleBatch(TunnelMessage.FetchBatch batch) {
         send(new TunnelMessage.Receipt(batch.requestId()));
+        for (Color color : Color.ALL) {
+            if (decoyColors.contains(color) && !batch.allowedColors().contains(color)) {
+                decoyColors = decoyColors.without(color);
+            }
+        }
         int requestId = batch.requestId();
         for (KeyPath path : batch.paths()) {
             startRequest(
@@ -176,7 +186,7 @@ final class Exit implements Segment.Receiver {
         segment.close();
         if (!download.isEmpty()) {
             fetcher.saveLatencies();
-            context.listener().onDownloadServed(download.estimateChunkCount(), download.estimateShare());
+            context.listener().onDownloadServed(download.estimateChunkCount(), download.estimateShare(), decoyColors);
         }
     }
 }

@@ -18,6 +18,7 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.Query.TunnelPosition;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.ring.GuardDirectory;
@@ -71,8 +72,8 @@ public final class Tunnels {
 
         void onGuardLoadChanged(int guardLoad);
 
-        /** This node was the exit for {@code share} of a download of about {@code chunkCount} chunks. */
-        void onDownloadServed(int chunkCount, double share);
+        /** This node was the exit for {@code share} of a download of about {@code chunkCount} chunks, which a node of {@code decoyColors} may imitate. */
+        void onDownloadServed(int chunkCount, double share, ColorSet decoyColors);
     }
 
     public Tunnels(

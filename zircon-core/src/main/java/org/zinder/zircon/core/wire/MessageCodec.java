@@ -29,6 +29,7 @@ public final class MessageCodec {
     private static final int CONTACT_NOTICE = 14;
     private static final int STORAGE_NOTICE = 7;
     private static final int TUNNEL_CANCEL = 8;
+    private static final int DECOY_OFFER = 24;
     private static final int BULLETIN_GET = 12;
     private static final int BULLETIN_COPY = 13;
     private static final int BULLETIN_DIGEST = 20;
@@ -82,6 +83,8 @@ public final class MessageCodec {
                         .writeByte(sponsorDistance);
             case Message.TunnelClose(int tunnelId, boolean towardExit) ->
                 writer.writeByte(TUNNEL_CLOSE).writeInt(tunnelId).writeBoolean(towardExit);
+            case Message.DecoyOffer(int chunkCount) ->
+                writer.writeByte(DECOY_OFFER).writeInt(chunkCount);
             case Message.TunnelCancel(int tunnelId) ->
                 writer.writeByte(TUNNEL_CANCEL).writeInt(tunnelId);
             case RenewalMessage renewal ->
@@ -126,6 +129,7 @@ public final class MessageCodec {
                         reader.readByte(),
                         reader.readByte());
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
+            case DECOY_OFFER -> new Message.DecoyOffer(reader.readNonNegativeInt());
             case TUNNEL_CANCEL -> new Message.TunnelCancel(reader.readInt());
             case RENEWAL -> new RenewalMessage(reader.readEnum(RenewalMessage.Step.values()), reader.readLong());
             case PEER_STATUS ->

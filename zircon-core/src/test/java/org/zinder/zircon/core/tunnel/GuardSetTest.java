@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.LinkFixture;
 import org.zinder.zircon.core.link.Peer;
@@ -103,6 +104,21 @@ class GuardSetTest {
 
         assertThat(guards.listLinked()).hasSizeGreaterThanOrEqualTo(GuardSet.SUFFICIENT_COUNT);
         assertThat(guards.listSample()).hasSize(GuardSet.MAX_SAMPLE_SIZE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node cannot tell blocked guards from departed ones, and replaces them without limit",
+            withExceptions = AssertionError.class)
+    void blockingEachGuardForcesNoMoreDrawsThanTheSampleHolds() {
+        goOnline();
+        startGuards(List.of());
+        for (int minute = 0; minute < 30; minute++) {
+            fixture.scheduler.runFor(Duration.ofMinutes(1));
+            listLinked().forEach(guard -> fixture.setOnline(guard, false));
+        }
+
+        assertThat(drawn).hasSizeLessThanOrEqualTo(GuardSet.MAX_SAMPLE_SIZE);
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.KeyPath;
 import org.zinder.zircon.core.model.KeySlot;
+import org.zinder.zircon.core.model.Role;
 
 /**
  * Follows one fetch request by causality and checks the {@code unlinkable} invariant on it. The check uses no color: it
@@ -63,6 +64,9 @@ record FetchTrace(Origin origin, int hopCount) {
             process.node.addressHandlers.onTunnelUsed();
             traces.add(new FetchTrace(
                     new Origin(key, process.node.addressHandlers, process.getNanoTime(), new AtomicBoolean()), 0));
+            if (process.node.getMember().role() == Role.READER) {
+                process.receivedTraces.addTrace(traces.getLast(), process.getNanoTime());
+            }
         }
         FetchTrace current = process.shard.currentTrace;
         if (current != null
@@ -106,6 +110,10 @@ record FetchTrace(Origin origin, int hopCount) {
             return sender.receivedTraces.findTraceAt(location);
         }
         ChunkKey key = findKey(query);
+        if (key != null && sender.node.getMember().role() == Role.READER) {
+            // A reader neither forwards nor stores, so any equal key belongs to her fetch.
+            return sender.receivedTraces.findTraceAt(key.getLocation());
+        }
         FetchTrace cause = key == null ? null : sender.receivedTraces.findTrace(key);
         if (cause == null
                 && !isFetchOnly(query)

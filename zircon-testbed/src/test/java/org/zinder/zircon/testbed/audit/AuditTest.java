@@ -8,11 +8,13 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.testbed.audit.Classifier.Sample;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 
 class AuditTest {
     private static final AuditOptions OPTIONS = new AuditOptions(200, 200, 1, NetworkProfile.REFERENCE, 1);
+    private static List<Finding> originFindings = List.of();
 
     @ParameterizedTest
     @EnumSource(names = {"READERS", "COUNTING", "EXIT"})
@@ -38,7 +40,7 @@ class AuditTest {
     /** A close right after a handshake raises the guess from timing above 90%. */
     @Test
     void ownerGuessesStayFarBelowTheirControls() throws Exception {
-        List<Finding> findings = Experiment.ORIGIN.run(OPTIONS);
+        List<Finding> findings = getOriginFindings();
 
         // An owner replaces a closed tunnel at once, so a low figure means that the observer misses immediate
         // reactions.
@@ -59,6 +61,26 @@ class AuditTest {
                     assertThat(finding.measured().value()).isLessThan(0.88);
                     assertThat(finding.control().value()).isGreaterThan(0.95);
                 });
+    }
+
+    /** The limit is the audit's 70% plus a margin for the sampling error of 200 downloads. */
+    @Test
+    void decoysAlsoCoverTheSlowNodesOfAMixedNetwork() throws Exception {
+        assertThat(Experiment.ORIGIN.run(new AuditOptions(200, 400, 1, NetworkProfile.MIXED, 1)))
+                .filteredOn(finding -> finding.description().endsWith("50% recall"))
+                .singleElement()
+                .satisfies(finding -> {
+                    assertThat(finding.measured().value()).isLessThan(0.8);
+                    assertThat(finding.control().value()).isGreaterThan(0.9);
+                });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an owner replaces a closed tunnel at once, through the same guard",
+            withExceptions = AssertionError.class)
+    void closingATunnelDoesNotRevealItsOwner() throws Exception {
+        assertThat(getOriginFindings().getLast().measured().value()).isLessThan(0.7);
     }
 
     @Test
@@ -112,6 +134,13 @@ class AuditTest {
         assertThat(Classifier.measurePrecision(noise).value()).isBetween(0.45, 0.55);
         assertThat(Classifier.measureBalancedAccuracy(signal).value()).isBetween(0.72, 0.77);
         assertThat(Classifier.measurePrecision(signal).value()).isEqualTo(1);
+    }
+
+    private static List<Finding> getOriginFindings() throws Exception {
+        if (originFindings.isEmpty()) {
+            originFindings = Experiment.ORIGIN.run(OPTIONS);
+        }
+        return originFindings;
     }
 
     private static double measureModelPrecision(List<Sample> samples) {

@@ -11,6 +11,9 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
@@ -32,6 +35,7 @@ class FetchTraceTest {
     private final SimulatedNetwork network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
     private final Chunk chunk = SimulatedChunk.createRandom(network.getRandom());
     private final List<Visit> visits = new ArrayList<>();
+    private final List<Hop> hops = new ArrayList<>();
     private Consumer<Visit> visitListener = _ -> {};
 
     /** The arrival of the fetch at {@code hop}, with the key instance that the request carried. */
@@ -41,7 +45,8 @@ class FetchTraceTest {
     void saveChunk() {
         network.setHostWrapper((node, host) -> {
             HostTap tap = new HostTap(host);
-            tap.setInterceptor(new Hop(node, tap));
+            hops.add(new Hop(node, tap));
+            tap.setInterceptor(hops.getLast());
             return tap.createTappedHost();
         });
         network.addNodes(16, Role.PUBLISHER);
@@ -103,6 +108,34 @@ class FetchTraceTest {
                         ColorSet.ALL,
                         new Query.Route(new Operation.Lookup(visit.key().getLocation()), ColorSet.ALL, 32));
         fetchChunk();
+
+        assertThat(countLinkedFetches()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queryThatAReaderSendsOutsideHerTunnelsIsLinked(boolean isLookup) {
+        SimulatedNode reader = network.createNode(Role.READER);
+        reader.start();
+        network.runUntilReady(Duration.ofMinutes(2));
+        fetchChunk();
+        assertThat(countLinkedFetches()).isZero();
+
+        Operation operation = isLookup
+                ? new Operation.Lookup(chunk.getKey().getLocation())
+                : new Operation.CountReplicas(chunk.getKey(), ColorSet.ALL);
+        hops.getLast().sendToPeers(ColorSet.ALL, new Query.Route(operation, ColorSet.ALL, 32));
+
+        assertThat(countLinkedFetches()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the check cannot tell a ring node's own probe from one of its repair",
+            withExceptions = AssertionError.class)
+    void probeThatARingNodeSendsForItsOwnFetchIsLinked() {
+        fetchChunk();
+        hops.stream().filter(hop -> hop.node.equals(getReader())).forEach(hop -> hop.probeAllPeers(chunk.getKey()));
 
         assertThat(countLinkedFetches()).isEqualTo(1);
     }

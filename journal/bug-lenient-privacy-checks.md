@@ -1,0 +1,17 @@
+# Three checks could miss a fault
+
+**Found by** reviews of the tests.
+
+**Symptom and cause.** `DownloadFuzzTest` took any `IOException` for a refusal of malformed content. The simulator's linking
+check followed a key only from the exit on. `AuditTest` did not run `mixed`, and allows a precision of 88% where the limit is
+70%.
+
+**Fix.** The client gives a 422 the cause `MalformedContentException`, which the fuzz target requires. The linking check
+follows the keys of a node with a reader invite. `AuditTest` runs `origin` on `mixed`.
+
+**Test.** `FetchTraceTest.queryThatAReaderSendsOutsideHerTunnelsIsLinked`.
+
+**Open.** A ring node's probe of a key that it has fetched looks like one of its repair
+(`probeThatARingNodeSendsForItsOwnFetchIsLinked`, expected to fail). `AuditTest` still adds the sampling error to the limit,
+because even 500 downloads, which take 3 minutes, did not separate 68% from 70%. Only `zircon audit` enforces the limit
+itself.

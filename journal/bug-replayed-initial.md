@@ -1,0 +1,13 @@
+# A replayed Initial gets a reply
+
+**Found by** a review of the transport.
+
+**Symptom.** A host without an invite that has recorded a dial gets a reply from another node, or from the same after a
+restart or 2,048 later dials.
+
+**Cause.** The admission MAC covers no time, and a ring node's dial is for any member.
+
+**Fix, in part.** The [addressed dials](bug-reinstalled-guard.md) of a confined node get no reply from other members.
+
+**Open.** Freshness needs a wall clock, which the protocol must not depend on, or a challenge, which is itself a reply.
+`AdmissionTest.recordedInitialIsNotAdmittedByAnotherNodeOrAfterARestart` is expected to fail.
