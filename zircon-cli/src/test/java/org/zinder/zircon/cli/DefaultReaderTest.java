@@ -71,12 +71,12 @@ class DefaultReaderTest {
         for (Process process : concurrent) {
             assertOutput(process);
         }
-        for (int count = 0; count < 3; count++) {
-            assertOutput(startReader("get", link, "-o", "-"));
-        }
         Process killed = startReader("open", link, "--no-browser");
         assertThat(killed.inputReader().readLine()).startsWith("http://");
         killed.destroyForcibly().waitFor();
+        for (int count = 0; count < 3; count++) {
+            assertOutput(startReader("get", link, "-o", "-"));
+        }
 
         Set<Member> contacted = listContactedMembers();
         assertThat(contacted).hasSizeBetween(3, MAX_CONTACTED_COUNT);

@@ -59,6 +59,7 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
 
     synchronized FileStateStore openStore(Executor diskExecutor) throws IOException {
         acquireLock();
+        PrivateFiles.deleteTemporaryFiles(file);
         FileStateStore store = new FileStateStore(file, diskExecutor, this);
         if (store.load() instanceof StateStore.SavedState state) {
             recordOwnGuards(state);

@@ -26,6 +26,7 @@ import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
 import org.zinder.zircon.node.fuzz.Fixtures;
 import org.zinder.zircon.node.identity.Invite;
+import org.zinder.zircon.node.identity.PrivateFiles;
 
 class FileStateStoreTest {
     private static final Contact GUARD =
@@ -114,6 +115,18 @@ class FileStateStoreTest {
         }
 
         assertThat(queuedTaskCounts).containsExactly(0, 0);
+    }
+
+    @Test
+    void sharedFileDeletesTheCopyOfACommandThatWasKilledDuringASave() throws IOException {
+        Invite invite = Fixtures.readInvite();
+        String prefix = PrivateFiles.getTemporaryPrefix(SharedStateFile.resolveFile(directory, invite, ".json"));
+        Path temporaryFile = Files.createFile(directory.resolve(prefix + "1.tmp"));
+        try (SharedStateFile file = new SharedStateFile(directory, invite)) {
+            file.openStore(Runnable::run).close();
+        }
+
+        assertThat(temporaryFile).doesNotExist();
     }
 
     @Test

@@ -50,7 +50,12 @@ final class SimulatedTransport implements Transport {
     @Override
     public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback) {
         punchHole(address);
-        Dial.start(process, process.node.network.findNode(address), addressee, callback);
+        SimulatedNode target = process.node.network.findNode(address);
+        if (target != null && !addressee.equals(Addressee.ANY_MEMBER)) {
+            // The exception for a silent seed of unknown color covers only its dial as a seed.
+            process.node.addressHandlers.addInformedNode(target);
+        }
+        Dial.start(process, target, addressee, callback);
     }
 
     @Override

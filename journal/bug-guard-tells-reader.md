@@ -1,0 +1,33 @@
+# A guard could tell that its neighbor reads
+
+**Found by** `audit origin`.
+
+**Symptom.** On `mixed` the guard's precision was 100% at 10% recall, against a limit of 70%. One member could also occupy a
+node's only pending decoy with a tiny one.
+
+**Cause.** A node imitated the downloads that it served as an exit. Exits are drawn by uplink, so slow nodes had almost none.
+With a patch that gave every node a decoy each 20 minutes, the precision fell to 28%, so the imitation itself was sound.
+
+**Fix.** The exit sends a `DecoyOffer` to a random ring neighbor. A node has one pending decoy for each size class and
+neighbor, and their mean delay is 15 minutes instead of 20.
+
+| Network, one run each | Precision at 10% / 50% recall, before | After |
+|---|---|---|
+| `mixed`, 200 nodes, still with 20 minutes | 100 / 88.3 | 66.3 / 64.8 |
+| `mixed`, 1,000 nodes | 100 / 93.5, at eb7b34eb | 68.6 / 68.1 |
+| `reference`, 1,000 nodes | 64.7 / 64.5, pooled | 67.1 / 65.0 |
+
+**Tests.** `AuditTest.decoysAlsoCoverTheSlowNodesOfAMixedNetwork`, whose network gave 86.8% before, and `DecoySchedulerTest`.
+
+**Cost.** Slow nodes now download decoys. The bound on a node's decoy bytes is 2.7 times as high (computed). The effect on
+latency was not measured. Nodes of 0.2.0 ignore the offers.
+
+**Open.** A guard still tells who owns a tunnel, by counting tunnels or by closing one
+(`closingATunnelDoesNotRevealItsOwner`, expected to fail). Random request ids would not help, since they count only requests
+on the guard's own link, all of which it sees. [No design that was
+tried](decoy-downloads.md#making-own-and-relayed-traffic-alike) hid the owner.
+
+The guess from the handshake's timing, whose limit is 60%, was 62.3% of 345 trials on `mixed` at 200 nodes, with and without
+the fix, and 56.9% of 1,810 at 1,000 nodes. The audit measures it on an idle network. With the patch's decoys running, it was
+86.8%. That guess and the 51% to 52% of cache timing have no test that is expected to fail, because a quick run cannot tell
+them from their limits.
