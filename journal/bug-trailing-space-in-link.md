@@ -6,6 +6,6 @@
 
 **Cause.** The parser strips trailing white space unless a slash follows it, and three commands formatted links without that slash.
 
-**Fix.** They all use `LinkTarget.toUri`, which adds it.
+**Fix.** They all use `LinkTarget.toUri`, which adds it. So does the page's Copy link.
 
-**Test.** `TransferCommandsTest.listedLinkOfANameThatEndsInASpace…`.
+**Test.** `TransferCommandsTest.listedLinkOfANameThatEndsInASpace…`, `NavigationBrowserTest.copiedLinkOfANameThatEndsInWhiteSpace…`.

@@ -56,6 +56,46 @@ class NavigationBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void copiedLinkOfANameThatEndsInWhiteSpaceOpensThatFile() throws Exception {
+        browser.openLink(publishTexts(Map.of("a.txt", "Other file", "a.txt ", "", "b.txt", "")));
+        browser.openRow("a.txt ");
+        browser.waitForElement(".viewer");
+        browser.clickButton("Copy link");
+        String copiedLink = browser.waitForElement("#link-panel pre").getDomProperty("textContent");
+        assertThat(copiedLink).endsWith("/a.txt /");
+        browser.openLink(String.valueOf(copiedLink));
+        browser.waitForScript("document.querySelector('#link-panel').hidden");
+        browser.waitForText(".title", "0 B");
+    }
+
+    @Test
+    void linksFollowTheBaseElementAndImageMaps() throws Exception {
+        String link = publishTexts(Map.of(
+                "index.html", "<base href=site/><a href=map.html>map</a>",
+                "site/map.html", """
+                        <img src=map.svg usemap=#regions><map name=regions><area coords=0,0,9,9 href=wrong.txt>
+                        <area shape=poly coords="20,0 50,0 50,20 20,20" href=region.txt></map>""",
+                "site/map.svg", "<svg xmlns='http://www.w3.org/2000/svg' width='70' height='20'/>",
+                "site/region.txt", "Central region"));
+        browser.openLink(link + "/index.html");
+        browser.clickInFrame("a");
+        browser.waitForScript(FRAME + ".querySelector('img').naturalWidth === 70");
+        browser.clickInFrame("img");
+        browser.waitForText(".text", "Central region");
+    }
+
+    @Test
+    void linkInsideASentenceOpensItsFile() throws Exception {
+        List<String> sentences = List.of(
+                "请看%s，很好看。",
+                "Read %s at 8 p.m. tonight", "Read %s and/or save it", "%s see also notes.pdf", "%s—it is good");
+        for (String sentence : sentences) {
+            browser.openLink(sentence.formatted(publishTexts(Map.of("m/a.txt", sentence)) + "/m/a.txt"));
+            browser.waitForText(".text", sentence);
+        }
+    }
+
+    @Test
     void damagedLinkIsExplained() throws Exception {
         browser.openLink(publisher.publishFile("a.txt", new byte[0]).substring(0, 60));
         browser.waitForText("#content .error", "The link is damaged");

@@ -36,6 +36,31 @@ final class PdfFixture {
         return book.finishFile();
     }
 
+    /** One page with one line, whose {@code glyphs} are drawn from left to right, each as a text item of its own. */
+    static byte[] createGlyphLine(String glyphs) {
+        var mappings = new StringBuilder();
+        var operators = new StringBuilder();
+        for (int index = 0; index < glyphs.length(); index++) {
+            int code = 'a' + index;
+            mappings.append("<%02x> <%04x>\n".formatted(code, (int) glyphs.charAt(index)));
+            operators.append("/Span BMC <%02x> Tj EMC\n".formatted(code));
+        }
+        var book = new PdfFixture();
+        book.addObject(1, "<< /Type /Catalog /Pages 2 0 R >>");
+        book.addObject(2, "<< /Type /Pages /Count 1 /Kids [3 0 R] >>");
+        book.addObject(3, """
+                << /Type /Page /Parent 2 0 R /MediaBox [0 0 595 842] /Contents 4 0 R /Resources <<
+                /Font << /Text << /Subtype /Type1 /BaseFont /Courier /ToUnicode 5 0 R >> >> >> >>
+                """);
+        book.addStream(4, "", "BT /Text 10 Tf 50 780 Td " + operators + "ET");
+        book.addStream(
+                5,
+                "",
+                "begincmap 1 begincodespacerange <00> <ff> endcodespacerange %d beginbfchar %s endbfchar endcmap"
+                        .formatted(glyphs.length(), mappings));
+        return book.finishFile();
+    }
+
     static byte[] encryptBook(byte[] book, String password) throws IOException {
         var output = new ByteArrayOutputStream();
         try (PDDocument document = Loader.loadPDF(book)) {

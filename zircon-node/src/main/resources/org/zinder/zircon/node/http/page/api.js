@@ -1,9 +1,12 @@
 // Calls to the node.
 
+import { acquireConnectionSlot } from "./connection-slots.js";
 import { discardSession, getSession } from "./session-store.js";
 
 const MAX_ATTEMPT_COUNT = 4;
 const BATCH_INTERVAL_MILLIS = 300;
+
+export const RETRY_MESSAGE = "The network has not answered yet. Trying again…";
 
 /** `status` is the HTTP status, or 0 if the node did not answer. The message can be shown to the user. */
 export class RequestError extends Error {
@@ -14,8 +17,14 @@ export class RequestError extends Error {
 }
 
 /** Returns the metadata of a file or collection and a ticket URL, which needs no header and contains no link. */
-export function createTicket(link, path, signal) {
-  return requestJson("/v1/tickets", { method: "POST", json: { link, path }, signal });
+export function createTicket(link, path, signal, onRetry) {
+  return runInConnectionSlot(
+    () => requestJson("/v1/tickets", { method: "POST", json: { link, path }, signal, onRetry }), signal);
+}
+
+async function runInConnectionSlot(task, signal) {
+  const releaseSlot = await acquireConnectionSlot(signal);
+  return task().finally(releaseSlot);
 }
 
 export async function requestJson(url, options) {
@@ -23,8 +32,12 @@ export async function requestJson(url, options) {
 }
 
 /** Passes the values of a response with one JSON value per line to `onBatch`, in batches while they arrive. */
-export async function readJsonLines(url, onBatch, signal) {
-  const reader = (await request(url, { signal })).body.pipeThrough(new TextDecoderStream()).getReader();
+export function readJsonLines(url, onBatch, signal, onRetry) {
+  return runInConnectionSlot(async () => readBatches(await request(url, { signal, onRetry }), onBatch, signal), signal);
+}
+
+async function readBatches(response, onBatch, signal) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
   let timer;
   const flushLines = () => {
@@ -44,8 +57,11 @@ export async function readJsonLines(url, onBatch, signal) {
   }
 }
 
-/** Retries 503 up to MAX_ATTEMPT_COUNT times, and throws a RequestError. Other options go to `fetch`. */
-export async function request(url, { json, headers, ...options } = {}) {
+/**
+ * Retries 503 up to MAX_ATTEMPT_COUNT times, calling `onRetry` before each delay, and throws a RequestError. Other
+ * options go to `fetch`.
+ */
+export async function request(url, { json, headers, onRetry, ...options } = {}) {
   for (let attempt = 1; ; attempt++) {
     const token = getSession()?.token;
     const response = await fetch(url, {
@@ -65,6 +81,7 @@ export async function request(url, { json, headers, ...options } = {}) {
       const { detail } = await response.json();
       throw new RequestError(response.status, `${detail[0].toUpperCase()}${detail.slice(1)}.`);
     }
+    onRetry?.();
     await sleep(1000 * Number(response.headers.get("Retry-After")));
   }
 }

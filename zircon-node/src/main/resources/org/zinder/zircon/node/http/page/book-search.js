@@ -45,7 +45,7 @@ export class BookSearch {
     const current = ranges[index - matchSections.indexOf(sectionIndex)];
     window.CSS.highlights?.set("match", new window.Highlight(...ranges))
       .set("current-match", new window.Highlight(current));
-    window.scrollBy(0, current.getBoundingClientRect().top - window.innerHeight / 3);
+    this.#reader.frame.scrollToRange(current);
     this.bar.showResult(index + 1, matchSections.length);
   }
 }

@@ -15,11 +15,16 @@ export async function* streamRange(file, begin, end, signal) {
         yield part.value;
       }
     } catch (error) {
-      signal.throwIfAborted();
-      if (error.status >= 400 && error.status !== 503) throw error;
-      await sleep(RETRY_DELAY_MILLIS);
+      await waitBeforeRetry(error, signal);
     }
   }
+}
+
+/** Throws `error` if it is permanent. */
+export async function waitBeforeRetry(error, signal) {
+  signal.throwIfAborted();
+  if (error.status >= 400 && error.status !== 503) throw error;
+  await sleep(RETRY_DELAY_MILLIS);
 }
 
 export async function readRange(file, begin, end, signal) {

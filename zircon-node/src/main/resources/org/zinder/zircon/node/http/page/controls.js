@@ -1,5 +1,6 @@
 // The controls that the viewers share.
 
+import { BlockAxis } from "./block-axis.js";
 import { createButton, createElement } from "./dom.js";
 
 const LINE_HEIGHT_PX = 48;
@@ -86,10 +87,10 @@ export class Outline {
  * `changeZoom(step)` and `searchBar` are optional.
  */
 export function bindReadingKeys(view, scroller, { turnPage, changeZoom, searchBar }, signal) {
-  const scrollByScreen = (step) => {
-    const previousTop = scroller.scrollTop;
-    scroller.scrollTop += step * (scroller.clientHeight - LINE_HEIGHT_PX);
-    if (step > 0 && scroller.scrollTop === previousTop) turnPage?.(step);
+  const scrollByScreen = (axis, step) => {
+    const previousOffset = axis.offset;
+    axis.offset += step * (axis.viewportSize - LINE_HEIGHT_PX);
+    if (step > 0 && axis.offset === previousOffset) turnPage?.(step);
   };
   const moveHorizontally = (step) => {
     if (scroller.scrollWidth > scroller.clientWidth) scroller.scrollLeft += step * LINE_HEIGHT_PX;
@@ -99,15 +100,15 @@ export function bindReadingKeys(view, scroller, { turnPage, changeZoom, searchBa
     if (ctrlKey || metaKey) return key === "f" && searchBar && (() => searchBar.input.select());
     if (altKey || target.matches("input, select") || (key === " " && target.matches("button, summary"))) return null;
     return {
-      " ": () => scrollByScreen(shiftKey ? -1 : 1),
-      PageDown: () => scrollByScreen(1),
-      PageUp: () => scrollByScreen(-1),
-      ArrowDown: () => (scroller.scrollTop += LINE_HEIGHT_PX),
-      ArrowUp: () => (scroller.scrollTop -= LINE_HEIGHT_PX),
+      " ": (axis) => scrollByScreen(axis, shiftKey ? -1 : 1),
+      PageDown: (axis) => scrollByScreen(axis, 1),
+      PageUp: (axis) => scrollByScreen(axis, -1),
+      ArrowDown: (axis) => (axis.offset += LINE_HEIGHT_PX),
+      ArrowUp: (axis) => (axis.offset -= LINE_HEIGHT_PX),
       ArrowRight: () => moveHorizontally(1),
       ArrowLeft: () => moveHorizontally(-1),
-      Home: () => (scroller.scrollTop = 0),
-      End: () => (scroller.scrollTop = scroller.scrollHeight),
+      Home: (axis) => (axis.offset = 0),
+      End: (axis) => (axis.offset = axis.contentSize),
       "+": () => changeZoom?.(1),
       "-": () => changeZoom?.(-1),
     }[key];
@@ -116,7 +117,9 @@ export function bindReadingKeys(view, scroller, { turnPage, changeZoom, searchBa
     const action = view.offsetParent !== null && findAction(event);
     if (!action) return;
     event.preventDefault();
-    action();
+    action(new BlockAxis(scroller));
   };
   for (const target of [document, scroller.ownerDocument]) target.addEventListener("keydown", handleKey, { signal });
+  // Space would press a button that kept the focus after a pointer click. A click by keyboard has a `detail` of 0.
+  document.addEventListener("click", ({ detail, target }) => detail > 0 && target.closest("button")?.blur(), { signal });
 }

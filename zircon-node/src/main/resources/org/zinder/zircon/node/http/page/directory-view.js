@@ -1,6 +1,6 @@
 // One directory of a collection. Typing filters its entries, and submitting searches everything below it.
 
-import { request, sleep } from "./api.js";
+import { request, RETRY_MESSAGE, sleep } from "./api.js";
 import { createButton, createElement, createNotice, formatBytes, formatCount } from "./dom.js";
 import { EntryList } from "./entry-list.js";
 import { createHeading } from "./heading.js";
@@ -49,16 +49,20 @@ class DirectoryView {
       form, this.#noticeSlot, this.#list.element);
   }
 
+  /** Shows the cached listing if it has ended without an error, and otherwise loads it. */
   loadListing() {
+    const isCurrent = this.#listing?.url === new Listing(this.#directory, this.#context.state.search).url;
+    if (isCurrent && ["complete", "truncated"].includes(this.#listing.status)) this.#showListing();
+    else this.#replaceListing();
+  }
+
+  #replaceListing(checkEdition) {
     const { state, cache, signal: viewSignal } = this.#context;
     this.#loadController.abort();
     this.#loadController = new AbortController();
-    const signal = AbortSignal.any([viewSignal, this.#loadController.signal]);
     const listing = new Listing(this.#directory, state.search);
-    if (this.#listing?.url !== listing.url || ["loading", "failed"].includes(this.#listing.status)) {
-      cache[state.search ? "results" : "children"] = listing;
-      listing.load(() => this.#showListing(), signal).catch((error) => signal.aborted || this.#showError(error));
-    }
+    cache[state.search ? "results" : "children"] = listing;
+    listing.load(() => this.#showListing(), AbortSignal.any([viewSignal, this.#loadController.signal]), checkEdition);
     this.#showListing();
   }
 
@@ -68,26 +72,28 @@ class DirectoryView {
   }
 
   #changeQuery(search) {
-    const { state } = this.#context;
-    const onlyFilters = !search && !state.search && this.#listing.status !== "failed";
+    const { state, checkEdition } = this.#context;
+    const onlyFilters = !search && !state.search;
     Object.assign(state, { query: this.#input.value, search });
     this.#list.scrollToStart();
-    if (onlyFilters) this.#showListing();
+    if (search) return this.#replaceListing(checkEdition);
+    if (!onlyFilters) this.#loadController.abort();
+    if (onlyFilters || this.#listing?.error) this.#showListing();
     else this.loadListing();
   }
 
   #showListing() {
     const { search, query = "" } = this.#context.state;
-    const { status } = this.#listing;
+    const { status, error, isRetrying } = this.#listing;
     const entries = this.#listing.filterEntries(search ? "" : query);
-    const fileCount = entries.reduce((sum, entry) => sum + (entry.fileCount ?? 1), 0);
-    this.#summary.textContent = [
-      (status === "truncated" ? "The first " : "") + formatCount(fileCount, search ? "matching file" : "file"),
-      formatBytes(entries.reduce((sum, entry) => sum + entry.sizeBytes, 0)),
-      ...(status === "loading" ? ["loading…"] : []),
-    ].join(" · ");
+    const isFiltered = entries.length < this.#listing.entries.length;
+    this.#summary.textContent = describeEntries(entries, search ? "matching file" : "file", status, isFiltered);
     this.#list.showEntries(entries);
-    if (search && status === "truncated") {
+    if (error !== null) {
+      this.#showError(error);
+    } else if (isRetrying) {
+      this.#noticeSlot.replaceChildren(createNotice("warning", RETRY_MESSAGE));
+    } else if (search && status === "truncated") {
       this.#showHint("More files match. ", createButton("Show more", () => this.#loadMoreResults(), { className: "plain" }));
     } else if (search && status === "complete" && entries.length === 0) {
       this.#showHint("No file has all of these words. End a word with * to match every word that starts with it.");
@@ -111,8 +117,18 @@ class DirectoryView {
   #showError(error) {
     const message = error.status === undefined ? "The list is incomplete." : error.message;
     this.#noticeSlot.replaceChildren(createNotice("error", message, " ",
-      createButton("Try again", () => this.loadListing(), { className: "plain" })));
+      createButton("Try again", () => this.#replaceListing(this.#context.checkEdition), { className: "plain" })));
   }
+}
+
+/** Only a complete listing has a total, and only it can show that there is no file. */
+function describeEntries(entries, noun, status, isFiltered) {
+  const count = formatCount(entries.reduce((sum, entry) => sum + (entry.fileCount ?? 1), 0), noun);
+  const size = formatBytes(entries.reduce((sum, entry) => sum + entry.sizeBytes, 0));
+  if (status === "complete") return `${count} · ${size}`;
+  if (status === "truncated" && !isFiltered) return `The first ${count} · ${size}`;
+  const progress = status === "loading" ? "loading…" : "the list is incomplete";
+  return entries.length === 0 ? progress : `${count} so far · ${size} · ${progress}`;
 }
 
 function createBreadcrumbs({ name, path }, { navigateUp }) {

@@ -3,14 +3,18 @@
 // into the sandboxed frame. No HTML is serialized and parsed again. The frame's policy then blocks scripts and the URLs
 // inside style sheets.
 
-import { encodePath, parseZirconUrl, resolveReference } from "./references.js";
+import { createDocumentNotice, DocumentResources } from "./document-resources.js";
+import { findArea } from "./image-map.js";
+import {
+  findBasePath, findEmbeddedReference, isEmbeddedImage, parseZirconUrl, replaceStyleUrls, resolveReference,
+} from "./references.js";
 
 const MATHML_NAMESPACE = "http://www.w3.org/1998/Math/MathML";
 
 const createSet = (names) => new Set(names.split(/\s+/));
 const HTML_ELEMENTS = createSet(`a abbr address article aside b bdi bdo big blockquote br caption center cite code col
-  colgroup dd del details dfn div dl dt em figcaption figure font footer h1 h2 h3 h4 h5 h6 header hr i img ins kbd li
-  main mark nav ol p pre q rp rt ruby s samp section small span strike strong style sub summary sup table tbody td tfoot
+  colgroup dd del details dfn div dl dt em figcaption figure font footer h1 h2 h3 h4 h5 h6 header hr i ins kbd li
+  main mark nav ol p pre q rp rt ruby s samp section small span strike strong sub summary sup table tbody td tfoot
   th thead time tr tt u ul var wbr`);
 const MATHML_ELEMENTS = createSet(`maction math menclose merror mfrac mi mmultiscripts mn mo mover mpadded mphantom
   mprescripts mroot mrow ms mspace msqrt mstyle msub msubsup msup mtable mtd mtext mtr munder munderover none
@@ -22,14 +26,23 @@ const ATTRIBUTES = createSet(`align alt bgcolor border cellpadding cellspacing c
   lang media open reversed rowspan scope size span start style title type valign value width
   accent accentunder columnspan depth display displaystyle fence form largeop linethickness lspace mathvariant maxsize
   minsize movablelimits notation rspace scriptlevel separator stretchy symmetric voffset`);
+const NOTICES_BY_TAG = new Map([
+  ["audio", "Audio is not played inside a document."],
+  ["video", "Video is not played inside a document."],
+  ...["embed", "frame", "iframe", "object"].map((tag) => [tag, "Embedded content is not shown."]),
+]);
 
 export class DocumentCopier {
   #target;
   #options;
+  #basePath;
+  #resources;
+  #imageMaps;
 
   /**
    * `options.path` is the source's path in its collection, and `options.collectionUrl` the ticket URL of that
    * collection, if any. `options.followLink` receives {path, fragment}, and `link` too for a `zircon://` URL.
+   * Resources that fail to load are retried until `options.signal` aborts, and not at all without it.
    */
   constructor(target, options) {
     this.#target = target;
@@ -38,6 +51,10 @@ export class DocumentCopier {
 
   /** Yields after each node, so that the caller can let the browser paint. */
   *copyDocument(source) {
+    this.#basePath = findBasePath(source, this.#options.path);
+    this.#resources = new DocumentResources(this.#basePath, this.#options);
+    this.#imageMaps = new Map([...Document.prototype.querySelectorAll.call(source, "map")]
+      .map((map) => [`#${map.getAttribute("name") ?? map.id}`, map]));
     yield* this.#copyChildren(source, this.#target.body);
   }
 
@@ -52,16 +69,18 @@ export class DocumentCopier {
   *#copyElement(source, parent) {
     // The HTML parser leaves a namespace prefix, as in `m:mfrac`, in the name.
     const tag = readProperty(Element, source, "localName").replace(/^(m|mml):/, "");
+    if (tag === "img" || (["embed", "object"].includes(tag) && isEmbeddedImage(source))) return this.#copyImage(source, parent);
+    if (NOTICES_BY_TAG.has(tag)) this.#reportEmbeddedContent(source, NOTICES_BY_TAG.get(tag), parent);
     if (DROPPED_ELEMENTS.has(tag)) return;
-    if (tag === "html") copyAttributes(source, this.#target.documentElement);
-    if (tag === "body") copyAttributes(source, this.#target.body);
+    if (tag === "html") this.#copyAttributes(source, this.#target.documentElement);
+    if (tag === "body") this.#copyAttributes(source, this.#target.body);
     if (tag === "link") return this.#copyStyleSheetLink(source, parent);
+    if (tag === "style") return this.#copyStyleSheet(source, parent);
     if (tag === "svg") return this.#copyDrawing(source, parent);
     if (tag === "mfenced") return yield* this.#copyFencedExpression(source, parent);
     if (!HTML_ELEMENTS.has(tag) && !MATHML_ELEMENTS.has(tag)) return yield* this.#copyChildren(source, parent);
     const copy = this.#appendElement(tag, parent);
-    copyAttributes(source, copy);
-    if (tag === "img") this.#setImageSource(copy, source.getAttribute("src") ?? "");
+    this.#copyAttributes(source, copy);
     if (tag === "a" && source.hasAttribute("href")) this.#copyHyperlink(source.getAttribute("href"), copy);
     yield* this.#copyChildren(source, copy);
   }
@@ -72,20 +91,27 @@ export class DocumentCopier {
   }
 
   #copyStyleSheetLink(source, parent) {
-    const url = this.#findResourceUrl(source.getAttribute("href") ?? "");
+    const url = this.#resources.findUrl(source.getAttribute("href") ?? "");
     if (url === null || source.getAttribute("rel")?.toLowerCase() !== "stylesheet") return;
-    copyAttributes(source, Object.assign(this.#appendElement("link", parent), { rel: "stylesheet", href: url }));
+    const link = this.#appendElement("link", parent);
+    this.#copyAttributes(source, link);
+    this.#resources.watchStyleSheet(Object.assign(link, { rel: "stylesheet", href: url }));
+  }
+
+  #copyStyleSheet(source, parent) {
+    const style = this.#appendElement("style", parent);
+    this.#copyAttributes(source, style);
+    style.textContent = this.#resolveStyleUrls(source.textContent);
   }
 
   /** SVG in an img element runs no script, loads nothing and has no working links. */
   #copyDrawing(source, parent) {
-    const markup = new XMLSerializer().serializeToString(source).toWellFormed();
     const image = this.#appendElement("img", parent);
-    copyAttributes(source, image);
+    this.#copyAttributes(source, image);
     // The drawing itself supplies its size, in units that these attributes of an image do not have.
     image.removeAttribute("width");
     image.removeAttribute("height");
-    this.#setImageSource(image, `data:image/svg+xml,${encodeURIComponent(markup)}`);
+    this.#resources.showDrawing(image, source);
   }
 
   /** Browsers no longer draw the brackets and separators of `mfenced`, which would change a formula's meaning. */
@@ -100,17 +126,35 @@ export class DocumentCopier {
     this.#appendElement("mo", row).append(source.getAttribute("close") ?? ")");
   }
 
-  #setImageSource(image, reference) {
-    const url = reference.startsWith("data:image/") ? reference : this.#findResourceUrl(reference);
-    if (url === null) return;
-    Object.assign(image, { loading: url.startsWith("data:") ? "eager" : "lazy", src: url });
-    // "Open image in new tab" would render inline SVG as a document, outside the sandbox.
-    if (/^data:(?!image\/(png|jpeg|gif);)/.test(url)) image.style.setProperty("pointer-events", "none", "important");
+  #copyImage(source, parent) {
+    const image = this.#appendElement("img", parent);
+    this.#copyAttributes(source, image);
+    this.#resources.showImage(image, findEmbeddedReference(source));
+    const map = this.#imageMaps.get(source.getAttribute("usemap"));
+    if (map === undefined) return;
+    const findTarget = (event) => {
+      const reference = findArea([...map.querySelectorAll("area")], image, event)?.getAttribute("href");
+      return reference ? this.#resolveLink(reference) : null;
+    };
+    image.addEventListener("mousemove", (event) => (image.style.cursor = findTarget(event) ? "pointer" : ""));
+    image.addEventListener("click", (event) => {
+      const target = findTarget(event);
+      if (target !== null && event.detail <= 1) this.#options.followLink(target);
+    });
+  }
+
+  /** The notice links to the embedded file, which the page may be able to show by itself. */
+  #reportEmbeddedContent(source, text, parent) {
+    const notice = parent.appendChild(createDocumentNotice(`${text} `));
+    const reference = findEmbeddedReference(source);
+    if (reference === "" || this.#resolveLink(reference) === null) return;
+    const anchor = Object.assign(this.#appendElement("a", notice), { textContent: "Open it" });
+    this.#copyHyperlink(reference, anchor);
   }
 
   /** The copy never has an href, so no click, drag, hover or context menu can reach the URL. */
   #copyHyperlink(reference, anchor) {
-    const target = parseZirconUrl(reference) ?? resolveReference(reference, this.#options.path);
+    const target = this.#resolveLink(reference);
     if (target === null) {
       anchor.dataset.disabledLink = "";
       anchor.title = `Disabled for your safety: ${reference}`;
@@ -121,17 +165,22 @@ export class DocumentCopier {
     anchor.addEventListener("keydown", (event) => event.key === "Enter" && this.#options.followLink(target));
   }
 
-  #findResourceUrl(reference) {
-    const { path, collectionUrl } = this.#options;
-    const target = resolveReference(reference, path);
-    return target && collectionUrl ? `${collectionUrl}/${encodePath(target.path)}` : null;
+  #resolveLink(reference) {
+    const basePath = reference.startsWith("#") ? this.#options.path : this.#basePath;
+    return parseZirconUrl(reference) ?? resolveReference(reference, basePath);
   }
-}
 
-function copyAttributes(source, target) {
-  for (const { localName: name, value } of source.attributes) {
-    // A named image would shadow the frame document's property of that name.
-    if (ATTRIBUTES.has(name) || (name === "name" && target.localName === "a")) target.setAttribute(name, value);
+  /** Relative URLs would otherwise be resolved against the frame's own address. */
+  #resolveStyleUrls(text) {
+    return replaceStyleUrls(text, (reference) => this.#resources.findUrl(reference));
+  }
+
+  #copyAttributes(source, target) {
+    for (const { localName: name, value } of source.attributes) {
+      // A named image would shadow the frame document's property of that name.
+      if (!ATTRIBUTES.has(name) && !(name === "name" && target.localName === "a")) continue;
+      target.setAttribute(name, name === "style" ? this.#resolveStyleUrls(value) : value);
+    }
   }
 }
 

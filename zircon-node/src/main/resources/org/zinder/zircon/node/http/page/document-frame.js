@@ -1,33 +1,37 @@
 // The sandboxed frame that shows sanitized documents.
 
+import { BlockAxis } from "./block-axis.js";
 import { DocumentCopier } from "./document-copier.js";
 import { createElement } from "./dom.js";
+import { markDirections } from "./text-direction.js";
 
 /** The start of a long document is readable while the rest is still being laid out. */
 const NODES_PER_PAINT = 2000;
-const DIRECTION_SAMPLE_LENGTH = 20_000;
-const RIGHT_TO_LEFT_LETTER = /[\p{sc=Arabic}\p{sc=Hebrew}\p{sc=Syriac}\p{sc=Thaana}\p{sc=Nko}\p{sc=Adlam}]/gu;
 const ZOOM_FACTOR = 1.125;
 const MIN_ZOOM = 0.6;
 const MAX_ZOOM = 3;
 
 export class DocumentFrame {
   #copyController = new AbortController();
-  #zoom = 1;
+  /** The document's own elements in tree order, or null while it is being copied. */
+  #elements = null;
+  #state;
 
-  /** Appends an empty frame to `parent`, which must be in the page. */
-  static async create(parent, title) {
+  /** Appends an empty frame to `parent`, which must be in the page. `state` keeps the zoom. */
+  static async create(parent, title, state) {
     const element = createElement("iframe", { sandbox: "allow-same-origin", src: "/assets/frame.html", title });
     await new Promise((resolve) => {
       element.onload = resolve;
       parent.append(element);
     });
-    return new DocumentFrame(element.contentDocument);
+    return new DocumentFrame(element.contentDocument, state);
   }
 
-  constructor(frameDocument) {
+  constructor(frameDocument, state) {
     this.document = frameDocument;
     this.scroller = frameDocument.scrollingElement;
+    this.#state = state;
+    if (state.zoom !== undefined) this.changeZoom(0);
   }
 
   /** Replaces the content. `options` are those of DocumentCopier. Throws an AbortError if a later call interrupts it. */
@@ -35,36 +39,72 @@ export class DocumentFrame {
     this.#copyController.abort();
     this.#copyController = new AbortController();
     const signal = AbortSignal.any([viewSignal, this.#copyController.signal]);
+    this.#elements = null;
     this.#clearDocument();
     let nodeCount = 0;
-    for (const _ of new DocumentCopier(this.document, options).copyDocument(source)) {
+    for (const _ of new DocumentCopier(this.document, { ...options, signal }).copyDocument(source)) {
       if (++nodeCount % NODES_PER_PAINT !== 0) continue;
-      if (nodeCount === NODES_PER_PAINT) this.#inferDirection();
+      if (nodeCount === NODES_PER_PAINT) markDirections(this.document);
       await new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
       signal.throwIfAborted();
     }
-    if (nodeCount < NODES_PER_PAINT) this.#inferDirection();
+    markDirections(this.document);
+    this.#elements = this.document.body.querySelectorAll(":not(.zircon-notice, .zircon-notice *)");
   }
 
   /** As in a browser, the empty fragment and `top` name the start of the document. */
   scrollToFragment(fragment) {
     const target = this.document.getElementById(fragment) ?? this.document.getElementsByName(fragment)[0];
-    if (target) target.scrollIntoView();
-    else if (/^(top)?$/i.test(fragment)) this.scroller.scrollTop = 0;
+    if (target) target.scrollIntoView({ behavior: "instant" });
+    else if (/^(top)?$/i.test(fragment)) this.scrollToPosition({ offset: 0 });
   }
 
-  /** Scrolls to `state.scrollTop`, or else to `fragment`, and keeps `state.scrollTop` current from then on. */
-  trackScrollPosition(state, fragment) {
-    if (state.scrollTop !== undefined) this.scroller.scrollTop = state.scrollTop;
-    else if (fragment) this.scrollToFragment(fragment);
-    this.document.addEventListener("scroll", () => (state.scrollTop = this.scroller.scrollTop));
+  /** False while a document is being copied. */
+  get isComplete() {
+    return this.#elements !== null;
+  }
+
+  /**
+   * Returns the scroll position of a complete document. It is relative to an element near the viewport's start, so it
+   * stays valid at another zoom and before the images have loaded.
+   */
+  getPosition() {
+    const axis = new BlockAxis(this.scroller);
+    const position = { offset: axis.offset };
+    for (let low = 0, high = this.#elements.length; low < high; ) {
+      const middle = (low + high) >>> 1;
+      let index = middle;
+      while (index < high - 1 && axis.measureBox(this.#elements[index]).size === 0) index++;
+      const { start, size } = axis.measureBox(this.#elements[index]);
+      if (size === 0 || start >= 0) {
+        high = middle;
+      } else {
+        Object.assign(position, { elementIndex: index, elementFraction: -start / size });
+        low = index + 1;
+      }
+    }
+    return position;
+  }
+
+  scrollToPosition({ offset, elementIndex, elementFraction }) {
+    const axis = new BlockAxis(this.scroller);
+    axis.offset = offset;
+    if (this.#elements?.[elementIndex] === undefined) return;
+    const { start, size } = axis.measureBox(this.#elements[elementIndex]);
+    axis.offset += start + elementFraction * size;
+  }
+
+  scrollToRange(range) {
+    const axis = new BlockAxis(this.scroller);
+    axis.offset += axis.measureBox(range).start - axis.viewportSize / 3;
   }
 
   changeZoom(step) {
-    const position = this.scroller.scrollTop / this.scroller.scrollHeight;
-    this.#zoom = Math.min(Math.max(this.#zoom * ZOOM_FACTOR ** step, MIN_ZOOM), MAX_ZOOM);
-    this.document.head.lastElementChild.textContent = `body { zoom: ${this.#zoom}; }`;
-    this.scroller.scrollTop = position * this.scroller.scrollHeight;
+    const axis = new BlockAxis(this.scroller);
+    const fraction = axis.offset / axis.contentSize;
+    this.#state.zoom = Math.min(Math.max((this.#state.zoom ?? 1) * ZOOM_FACTOR ** step, MIN_ZOOM), MAX_ZOOM);
+    this.document.head.lastElementChild.textContent = `body { zoom: ${this.#state.zoom}; }`;
+    axis.offset = fraction * axis.contentSize;
   }
 
   #clearDocument() {
@@ -73,14 +113,5 @@ export class DocumentFrame {
       for (const name of element.getAttributeNames()) element.removeAttribute(name);
       element.translate = false;
     }
-  }
-
-  /** Follows the majority of letters. `dir="auto"` follows the first, which is often in a Latin heading. */
-  #inferDirection() {
-    const { documentElement, body } = this.document;
-    if (documentElement.dir || body.dir) return;
-    const letters = body.innerText.slice(0, DIRECTION_SAMPLE_LENGTH).replace(/\P{L}/gu, "");
-    const isRightToLeft = 2 * letters.replace(RIGHT_TO_LEFT_LETTER, "").length < letters.length;
-    if (isRightToLeft) documentElement.dir = "rtl";
   }
 }

@@ -2,12 +2,14 @@
 
 import { formatBytes } from "./dom.js";
 import { findDeclaredEncoding } from "./markup-parser.js";
-import { resolveReference } from "./references.js";
+import { findBasePath, findEmbeddedReference, isEmbeddedImage, replaceStyleUrls, resolveReference } from "./references.js";
+import { encodeDataUrl } from "./resource-loader.js";
+import { listFileReferences } from "./svg-drawing.js";
 import { selectEncoding } from "./text-encoding.js";
 
 /** Stops an entry that decompresses to more than the tab can hold. */
 const MAX_ENTRY_BYTES = 32_000_000;
-const STYLE_SHEET_URL = /url\(\s*["']?([^"'()]+)["']?\s*\)/g;
+const STYLE_COMMENT_OR_IMPORT = /\/\*.*?(?:\*\/|$)|@import\s*(?:url\(\s*)?["']?([^"'();]+)["']?\s*\)?([^;]*);?/gis;
 
 export class EpubArchive {
   #zip;
@@ -27,58 +29,85 @@ export class EpubArchive {
     return this.#zip.file(path) !== null;
   }
 
+  requireFile(path) {
+    if (!this.hasFile(path)) throw new Error(`This book is damaged: it lacks its file “${path}”.`);
+  }
+
   async readText(path) {
     const bytes = new Uint8Array(await (await this.#readBlob(path)).arrayBuffer());
     return new TextDecoder(selectEncoding(bytes, findDeclaredEncoding(bytes))).decode(bytes);
   }
 
   /** Replaces the references of the inert document `source` to images, style sheets and fonts by their content. */
-  async embedResources(source, path) {
+  async embedResources(source, sourcePath) {
+    const path = findBasePath(source, sourcePath);
     const selectAll = (selector) => Document.prototype.querySelectorAll.call(source, selector);
-    for (const image of selectAll("img[src]")) {
-      image.setAttribute("src", await this.#createDataUrl(image.getAttribute("src"), path));
+    for (const image of [...selectAll("img"), ...[...selectAll("embed, object")].filter(isEmbeddedImage)]) {
+      const url = await this.#createDataUrl(findEmbeddedReference(image), path);
+      if (url !== null) image.setAttribute("src", url);
     }
-    for (const image of selectAll("image[*|href]")) {
-      const reference = [...image.attributes].find(({ localName }) => localName === "href");
-      reference.value = await this.#createDataUrl(reference.value, path);
+    for (const reference of [...selectAll("svg")].flatMap((drawing) => listFileReferences(drawing, "image"))) {
+      reference.value = await this.#createDataUrl(reference.value, path) ?? reference.value;
     }
-    for (const style of selectAll("style")) style.textContent = await this.#embedStyleUrls(style.textContent, path);
-    for (const link of selectAll("link[rel=stylesheet i][href]")) {
-      const sheetPath = this.#findPath(link.getAttribute("href"), path);
-      if (sheetPath === null) continue;
-      const style = Document.prototype.createElement.call(source, "style");
-      style.setAttribute("media", link.getAttribute("media") ?? "");
-      style.textContent = await this.#embedStyleUrls(await this.readText(sheetPath), sheetPath);
-      link.replaceWith(style);
+    for (const element of selectAll("[style*='url(' i]:not(form)")) {
+      element.setAttribute("style", await this.#embedStyleUrls(element.getAttribute("style"), path));
+    }
+    for (const element of selectAll("style, link[rel=stylesheet i][href]")) {
+      const media = element.getAttribute("media") ?? "";
+      const sheets = element.localName === "style"
+        ? await this.#expandImports({ text: element.textContent, media }, path, new Set())
+        : await this.#readStyleSheets({ reference: element.getAttribute("href"), media }, path, new Set());
+      element.replaceWith(...sheets.map((sheet) => {
+        const style = Document.prototype.createElement.call(source, "style");
+        style.setAttribute("media", sheet.media);
+        style.textContent = sheet.text;
+        return style;
+      }));
     }
   }
 
-  async #embedStyleUrls(sheet, basePath) {
+  async #readStyleSheets({ reference, media }, basePath, visitedPaths) {
+    const path = this.#findPath(reference, basePath);
+    if (path === null || visitedPaths.has(path)) return [];
+    return this.#expandImports({ text: await this.readText(path), media }, path, visitedPaths.add(path));
+  }
+
+  /** Returns {text, media} for each sheet that `text` imports, and then for `text` itself. */
+  async #expandImports({ text, media }, basePath, visitedPaths) {
+    const imports = [];
+    const rules = text.replace(STYLE_COMMENT_OR_IMPORT, (match, reference, condition) => {
+      if (reference === undefined) return match;
+      imports.push({ reference, media: condition.trim() || media });
+      return "";
+    });
+    const sheets = [];
+    for (const rule of imports) sheets.push(...await this.#readStyleSheets(rule, basePath, visitedPaths));
+    return [...sheets, { text: await this.#embedStyleUrls(rules, basePath), media }];
+  }
+
+  async #embedStyleUrls(text, basePath) {
     const urls = new Map();
-    for (const [, reference] of sheet.matchAll(STYLE_SHEET_URL)) {
-      if (!urls.has(reference)) urls.set(reference, await this.#createDataUrl(reference, basePath));
-    }
-    return sheet.replace(STYLE_SHEET_URL, (_, reference) => `url("${urls.get(reference)}")`);
+    replaceStyleUrls(text, (reference) => {
+      urls.set(reference, null);
+      return null;
+    });
+    for (const reference of urls.keys()) urls.set(reference, await this.#createDataUrl(reference, basePath));
+    return replaceStyleUrls(text, (reference) => urls.get(reference));
   }
 
-  /** Returns `reference` unchanged if it names no file of the book. */
+  /** Returns null if `reference` names no file of the book. */
   async #createDataUrl(reference, basePath) {
     const path = this.#findPath(reference, basePath);
-    if (path === null) return reference;
-    // Browsers identify raster images and fonts by their content, whatever the type says.
-    const blob = await this.#readBlob(path, /\.svg$/i.test(path) ? "image/svg+xml" : "image/png");
-    return new Promise((resolve) => {
-      Object.assign(new FileReader(), { onload: ({ target }) => resolve(target.result) }).readAsDataURL(blob);
-    });
+    return path === null ? null : encodeDataUrl(await this.#readBlob(path), path);
   }
 
   #findPath(reference, basePath) {
-    const target = resolveReference(reference, basePath);
+    const target = reference === "" ? null : resolveReference(reference, basePath);
     return target !== null && this.hasFile(target.path) ? target.path : null;
   }
 
-  async #readBlob(path, type = "") {
-    if (!this.hasFile(path)) throw new Error(`This book is damaged: it lacks its file “${path}”.`);
+  async #readBlob(path) {
+    this.requireFile(path);
     const parts = [];
     let byteCount = 0;
     await new Promise((resolve, reject) => {
@@ -90,6 +119,6 @@ export class EpubArchive {
         reject(new Error(`The book’s file “${path}” is larger than ${formatBytes(MAX_ENTRY_BYTES)}.`));
       }).on("error", reject).on("end", resolve).resume();
     });
-    return new Blob(parts, { type });
+    return new Blob(parts);
   }
 }

@@ -2,10 +2,12 @@
 
 import { BookReader } from "./book-reader.js";
 import { readRange } from "./content-reader.js";
+import { createDocumentNotice } from "./document-resources.js";
 import { formatBytes } from "./dom.js";
 import { EpubArchive } from "./epub-archive.js";
 import { parseMarkup, parseXml } from "./markup-parser.js";
-import { resolveReference } from "./references.js";
+import { encodePath, hasImageExtension, resolveReference } from "./references.js";
+import { hasDecodingError } from "./text-encoding.js";
 
 const MAX_BOOK_BYTES = 256_000_000;
 const ENCRYPTION_PATH = "META-INF/encryption.xml";
@@ -34,14 +36,36 @@ async function readBook(archive) {
   await checkUnencrypted(archive, paths);
   const outlinePath = getItemPath("[properties~=nav]") ?? getItemPath("[media-type='application/x-dtbncx+xml']");
   return {
-    sections: paths.map((path) => ({
-      path,
-      loadDocument: async () => parseMarkup(await archive.readText(path), true),
-      embedResources: (source) => archive.embedResources(source, path),
-    })),
+    sections: paths.map((path) => createSection(archive, path)),
+    getAttachment: (path) => createAttachment(archive, path),
     outline: outlinePath && archive.hasFile(outlinePath) ? parseOutline(await archive.readText(outlinePath)) : [],
     resolveOutlineEntry: ({ reference }) => (reference ? resolveReference(reference, outlinePath) : null),
   };
+}
+
+function createSection(archive, path) {
+  return {
+    path,
+    loadDocument: async () => (hasImageExtension(path) && !/\.svg$/i.test(path)
+      ? parseMarkup(`<img src="/${encodePath(path)}">`, false)
+      : parseChapter(await archive.readText(path))),
+    embedResources: (source) => archive.embedResources(source, path),
+  };
+}
+
+function createAttachment(archive, path) {
+  archive.requireFile(path);
+  if (hasImageExtension(path) || /\.(x?html?|xml)$/i.test(path)) return createSection(archive, path);
+  throw new Error(`This page cannot show the book’s file “${path}”.`);
+}
+
+function parseChapter(text) {
+  const source = parseMarkup(text, true);
+  if (hasDecodingError(text)) {
+    Document.prototype.querySelector.call(source, "body, :root:not(:has(body))").prepend(
+      createDocumentNotice("This chapter is not valid in its encoding, so characters are shown wrongly."));
+  }
+  return source;
 }
 
 /** Books without copy protection also list obfuscated fonts here. Those fall back to the browser's fonts. */

@@ -5,7 +5,8 @@ import { createButton, createElement } from "./dom.js";
 
 /** `title` and `details` are strings or nodes. */
 export function createHeading(ticket, { navigateUp }, { title, details, actions }) {
-  const link = ticket.path === "" ? ticket.link : `${ticket.link}/${ticket.path}`;
+  // The slash protects white space at the end of a name, which is removed from a pasted link.
+  const link = ticket.path === "" ? ticket.link : `${ticket.link}/${ticket.path.replace(/\s$/, "$&/")}`;
   const result = createElement("strong", { role: "status" });
   const linkPanel = createElement("div", { className: "section", id: "link-panel", hidden: true },
     createElement("div", { className: "muted" }, result, describeAccess(ticket)),

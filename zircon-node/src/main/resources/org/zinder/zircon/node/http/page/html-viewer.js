@@ -10,18 +10,26 @@ import { EncodingMenu, selectEncoding } from "./text-encoding.js";
 
 const MAX_DOCUMENT_BYTES = 16_000_000;
 
-export async function showHtml(viewer, file, { fragment, state, navigate, reportError, signal }) {
+export async function showHtml(viewer, file, context) {
+  const { fragment, state, navigate, pushHistory, watchPosition, reportError, signal } = context;
   if (file.sizeBytes > MAX_DOCUMENT_BYTES) {
     throw new Error(`This page shows HTML files of up to ${formatBytes(MAX_DOCUMENT_BYTES)}.`);
   }
   const [bytes, collection, frame] = await Promise.all([
     readRange(file, 0, file.sizeBytes, signal),
     file.path === "" ? null : createTicket(file.link, "", signal),
-    DocumentFrame.create(viewer, file.name),
+    DocumentFrame.create(viewer, file.name, state),
   ]);
-  const followLink = (target) => (!target.link && target.path === file.path
-    ? frame.scrollToFragment(target.fragment)
-    : navigate({ link: file.link, ...target, prefersIndexPage: true }));
+  const savePosition = () => frame.isComplete && (state.position = frame.getPosition());
+  const restorePosition = () =>
+    (state.position ? frame.scrollToPosition(state.position) : fragment && frame.scrollToFragment(fragment));
+  const followLink = (target) => {
+    savePosition();
+    if (target.link || target.path !== file.path) return navigate({ link: file.link, ...target, prefersIndexPage: true });
+    pushHistory();
+    frame.scrollToFragment(target.fragment);
+    savePosition();
+  };
   const showDocument = (encoding) => {
     const text = new TextDecoder((state.encoding = encoding)).decode(bytes);
     menu.checkText(text);
@@ -34,5 +42,7 @@ export async function showHtml(viewer, file, { fragment, state, navigate, report
   viewer.prepend(createToolbar(createGroup(...createZoomButtons(changeZoom)), menu.element), menu.notice);
   bindReadingKeys(viewer, frame.scroller, { changeZoom }, signal);
   await showDocument(state.encoding);
-  frame.trackScrollPosition(state, fragment);
+  restorePosition();
+  watchPosition(restorePosition);
+  frame.document.addEventListener("scroll", savePosition, { signal });
 }

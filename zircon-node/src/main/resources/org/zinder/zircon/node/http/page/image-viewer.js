@@ -7,19 +7,21 @@ const ZOOM_FACTOR = 1.5;
 const MIN_WIDTH_PX = 16;
 const MAX_WIDTH_PX = 32_000;
 
-export async function showImage(viewer, file, { reportError, signal }) {
+export async function showImage(viewer, file, { state, reportError, signal }) {
   const image = createElement("img", { src: file.url, alt: file.name, className: "fitted" });
   const scroller = createElement("div", { className: "scroller picture" }, image);
 
   /** Centers the point at the fractions `x` and `y` of the image. */
   const setWidth = (widthPixels, x, y) => {
     image.className = "";
+    state.widthPixels = widthPixels;
     image.style.width = `${Math.min(Math.max(widthPixels, MIN_WIDTH_PX), MAX_WIDTH_PX)}px`;
     scroller.scrollTo(x * image.width - scroller.clientWidth / 2, y * image.height - scroller.clientHeight / 2);
   };
   const fitImage = () => {
     image.className = "fitted";
     image.style.width = "";
+    state.widthPixels = undefined;
   };
   const changeZoom = (step) => setWidth(image.width * ZOOM_FACTOR ** step,
     (scroller.scrollLeft + scroller.clientWidth / 2) / scroller.scrollWidth,
@@ -28,6 +30,11 @@ export async function showImage(viewer, file, { reportError, signal }) {
   image.onclick = ({ offsetX, offsetY }) => (image.className === "fitted"
     ? setWidth(Math.max(image.naturalWidth, 2 * image.width), offsetX / image.width, offsetY / image.height)
     : fitImage());
+  image.onload = () => {
+    if (state.widthPixels !== undefined) setWidth(state.widthPixels, 0, 0);
+    scroller.scrollTo(state.position);
+    scroller.onscroll = () => signal.aborted || (state.position = { left: scroller.scrollLeft, top: scroller.scrollTop });
+  };
   image.onerror = () => {
     viewer.replaceChildren();
     reportError(new Error("The image could not be fetched, or this browser cannot decode it."));

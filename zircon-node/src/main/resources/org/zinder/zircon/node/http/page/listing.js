@@ -13,6 +13,10 @@ export class Listing {
   entries = [];
   /** "loading", "complete", "truncated" or "failed". */
   status = "loading";
+  /** Why the status is "failed", or null if the load was aborted. */
+  error = null;
+  /** True from an attempt that the network did not answer until the first entries. */
+  isRetrying = false;
   #limit;
 
   /** `search` is {words, limit}, or undefined for the directory's own entries. */
@@ -24,10 +28,15 @@ export class Listing {
       : `/v1/listings/${resource}`;
   }
 
-  /** Calls `onChange` after each batch of entries and at the end. Throws if the listing fails. */
-  async load(onChange, signal) {
+  /** Calls `onChange` after each change. `checkEdition(signal, onRetry)`, if given, must succeed first. */
+  async load(onChange, signal, checkEdition) {
+    const onRetry = () => {
+      this.isRetrying = true;
+      if (!signal.aborted) onChange();
+    };
     const truncation = new AbortController();
     const addEntries = (lines) => {
+      this.isRetrying = false;
       const freeCount = this.#limit - this.entries.length;
       this.entries = this.entries.concat(lines.slice(0, freeCount)).sort(compareEntries);
       if (lines.length > freeCount) truncation.abort();
@@ -35,10 +44,11 @@ export class Listing {
     };
     let status = "failed";
     try {
-      await readJsonLines(this.url, addEntries, AbortSignal.any([signal, truncation.signal]));
+      await checkEdition?.(signal, onRetry);
+      await readJsonLines(this.url, addEntries, AbortSignal.any([signal, truncation.signal]), onRetry);
       status = "complete";
     } catch (error) {
-      if (!truncation.signal.aborted) throw error;
+      if (!truncation.signal.aborted && !signal.aborted) this.error = error;
     } finally {
       this.status = truncation.signal.aborted ? "truncated" : status;
       if (!signal.aborted) onChange();

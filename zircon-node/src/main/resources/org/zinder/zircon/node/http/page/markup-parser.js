@@ -4,6 +4,9 @@ const DECLARATION_BYTES = 4096;
 const ENCODING_DECLARATION = /(?:^<\?xml\s[^>]*encoding|<meta\s[^>]*charset)\s*=\s*["']?\s*([\w:.-]+)/i;
 /** HTML ignores the slash in `<title/>`, and would take the rest of the file as the element's text. */
 const SELF_CLOSED_RAW_TEXT_ELEMENT = /<(title|script|style|textarea|iframe)(\s[^<>]*)?\/>/gi;
+const SELF_CLOSED_ELEMENT = /<([\w:-]+)(\s[^<>]*)?\/>/g;
+const VOID_ELEMENT_NAME = /^(area|base|br|col|embed|hr|img|input|link|meta|param|source|track|wbr)$/i;
+const RAW_TEXT_OR_CDATA = /<(script|style)[\s>].*?(?:<\/\1|$)|<!\[CDATA\[(.*?)(?:\]\]>|$)/gis;
 
 export function findDeclaredEncoding(bytes) {
   const prefix = new TextDecoder("ascii").decode(bytes.subarray(0, DECLARATION_BYTES));
@@ -18,5 +21,15 @@ export function parseXml(text) {
 export function parseMarkup(text, isXhtml) {
   const xml = isXhtml ? parseXml(text) : null;
   if (xml !== null && Document.prototype.querySelector.call(xml, "parsererror") === null) return xml;
-  return new DOMParser().parseFromString(text.replace(SELF_CLOSED_RAW_TEXT_ELEMENT, "<$1$2></$1>"), "text/html");
+  const html = text.replace(SELF_CLOSED_RAW_TEXT_ELEMENT, "<$1$2></$1>");
+  return new DOMParser().parseFromString(isXhtml ? convertXmlSyntax(html) : html, "text/html");
+}
+
+/** The HTML parser would leave each self-closed element open, and take a CDATA section as a comment. */
+function convertXmlSyntax(text) {
+  const escapeText = (data) => data.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
+  return text
+    .replace(RAW_TEXT_OR_CDATA, (match, _, data) => (data === undefined ? match : escapeText(data)))
+    .replace(SELF_CLOSED_ELEMENT, (match, name, attributes = "") =>
+      (VOID_ELEMENT_NAME.test(name) ? match : `<${name}${attributes}></${name}>`));
 }

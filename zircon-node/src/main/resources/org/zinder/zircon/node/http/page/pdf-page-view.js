@@ -4,6 +4,7 @@ import {
   bindReadingKeys, createGroup, createIconButton, createToolbar, createZoomButtons, Outline, SearchBar,
 } from "./controls.js";
 import { createButton, createElement } from "./dom.js";
+import { findTextMatches, foldText } from "./text-search.js";
 
 const ZOOM_FACTOR = 1.25;
 
@@ -25,6 +26,7 @@ export class PdfPageView {
     this.#viewer = createViewer(library, components, this.#scroller, context.signal);
     this.#addControls(switchToText);
     this.#addListeners(components.FindState);
+    this.#trackPosition();
   }
 
   get pdf() {
@@ -32,20 +34,20 @@ export class PdfPageView {
   }
 
   get pageNumber() {
-    return this.#context.state.pageNumber ?? 1;
+    return this.#context.state.position?.pageNumber ?? 1;
   }
 
   /** Resolves once the first visible page is drawn. */
   async showDocument(pdf) {
     const { eventBus, linkService } = this.#viewer;
-    const { pageNumber } = this;
+    const { position, scale = "auto" } = this.#context.state;
     const waitForEvent = (name) => new Promise((resolve) => eventBus.on(name, resolve, { once: true }));
     this.#pageCount.textContent = `of ${pdf.numPages}`;
     this.#viewer.setDocument(pdf);
     linkService.setDocument(pdf);
     await Promise.race([waitForEvent("pagesinit"), this.#viewer.pagesPromise]);
-    this.#viewer.currentScaleValue = "auto";
-    this.showPage(pageNumber);
+    this.#viewer.currentScaleValue = scale;
+    this.#showPosition(position);
     await this.#viewer.onePageRendered;
     pdf.getOutline().then((entries) =>
       this.#outline.showEntries(entries ?? [], ({ dest }) => dest && linkService.goToDestination(dest)));
@@ -56,12 +58,34 @@ export class PdfPageView {
     this.#pageInput.value = this.#viewer.currentPageNumber;
   }
 
+  /** `location` is the point of a page at the viewport's top left corner. */
+  #showPosition({ pageNumber = 1, location } = {}) {
+    this.showPage(pageNumber);
+    if (location === undefined) return;
+    const destArray = [null, { name: "XYZ" }, location.left, location.top, null];
+    this.#viewer.scrollPageIntoView({ pageNumber: location.pageNumber, destArray, allowNegativeOffset: true });
+  }
+
+  /** While this view is hidden, the text view owns `state.position`. */
+  #trackPosition() {
+    const { eventBus, linkService } = this.#viewer;
+    const { state, pushHistory, watchPosition, signal } = this.#context;
+    const savePosition = ({ location }) => {
+      if (!this.element.hidden && !signal.aborted) state.position = { pageNumber: this.#viewer.currentPageNumber, location };
+    };
+    for (const name of ["pagechanging", "updateviewarea"]) eventBus.on(name, savePosition);
+    eventBus.on("scalechanging", ({ presetValue, scale }) => (state.scale = presetValue ?? scale));
+    // A document's own Back and Forward actions do not move through the browser's history.
+    linkService.setHistory({ pushCurrentPosition: pushHistory, push() {}, pushPage() {}, back() {}, forward() {} });
+    watchPosition(() => this.element.hidden || this.#showPosition(state.position));
+  }
+
   #addControls(switchToText) {
     const turnPage = (step) => this.showPage(this.pageNumber + step);
     const changeZoom = (step) => this.#viewer.updateScale({ scaleFactor: ZOOM_FACTOR ** step });
     this.#pageInput.onfocus = () => this.#pageInput.select();
     this.#pageInput.onchange = () => {
-      this.showPage(Number(this.#pageInput.value) || this.pageNumber);
+      this.showPage(Number(foldText(this.#pageInput.value)) || this.pageNumber);
       this.#pageInput.blur();
     };
     this.element.prepend(createToolbar(
@@ -78,8 +102,8 @@ export class PdfPageView {
 
   #addListeners(FindState) {
     const { eventBus } = this.#viewer;
-    const { state, reportError, signal } = this.#context;
-    eventBus.on("pagechanging", ({ pageNumber }) => (this.#pageInput.value = state.pageNumber = pageNumber));
+    const { reportError, signal } = this.#context;
+    eventBus.on("pagechanging", ({ pageNumber }) => (this.#pageInput.value = pageNumber));
     eventBus.on("pagerendered", ({ error, pageNumber }) =>
       error && reportError(new Error(`Page ${pageNumber} could not be drawn completely.`)));
     const showResult = ({ matchesCount }) => this.#searchBar.showResult(matchesCount.current, matchesCount.total);
@@ -97,6 +121,21 @@ export class PdfPageView {
   }
 }
 
+/** Adds the matches that differ from the query in a letter variant or in the script of a digit. */
+function createFindController(components, options) {
+  return new (class extends components.PDFFindController {
+    match(query, text, pageIndex) {
+      const candidates = [...super.match(query, text, pageIndex) ?? [], ...findTextMatches(text, query)];
+      const matches = [];
+      for (const candidate of candidates.sort((left, right) => left.index - right.index)) {
+        const previous = matches.at(-1);
+        if (previous === undefined || candidate.index >= previous.index + previous.length) matches.push(candidate);
+      }
+      return matches;
+    }
+  })(options);
+}
+
 function createViewer(library, components, container, abortSignal) {
   const eventBus = new components.EventBus();
   const linkService = Object.assign(new components.PDFLinkService({ eventBus, ignoreDestinationZoom: true }), {
@@ -109,7 +148,7 @@ function createViewer(library, components, container, abortSignal) {
     eventBus,
     linkService,
     abortSignal,
-    findController: new components.PDFFindController({ eventBus, linkService, delay: 0 }),
+    findController: createFindController(components, { eventBus, linkService, delay: 0 }),
     annotationMode: library.AnnotationMode.ENABLE,
     annotationEditorMode: library.AnnotationEditorType.DISABLE,
     enableAutoLinking: false,

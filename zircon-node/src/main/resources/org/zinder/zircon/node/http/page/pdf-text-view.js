@@ -6,31 +6,34 @@ import { createButton, createElement, createNotice } from "./dom.js";
 const PAGES_PER_SECTION = 10;
 /** A distance between baselines of more than this many font heights starts a paragraph. */
 const MAX_LINE_SPACING = 1.7;
+/** Ligatures, and the positional forms of Arabic letters. */
+const PRESENTATION_FORM = /[\ufb00-\ufdff\ufe70-\ufefc]/g;
 
 /** Replaces `pageView` until the user returns to it. Both views continue at the page that the other showed. */
 export async function showTextView(pageView, title, context) {
   if (pageView.element.hidden) return;
-  const { pdf, pageNumber } = pageView;
+  const { state } = context;
   const controller = new AbortController();
   const signal = AbortSignal.any([context.signal, controller.signal]);
-  pageView.element.hidden = true;
-  const reader = new BookReader(await createBook(pdf), { ...context, state: {}, signal });
+  pageView.element.hidden = state.isTextView = true;
+  const book = {
+    ...await createBook(pageView.pdf),
+    getInitialTarget: () => getPageTarget(pageView.pageNumber),
+    findPageNumber: (frameDocument) => Number([...frameDocument.querySelectorAll("section")]
+      .find((page) => page.getBoundingClientRect().bottom > 1)?.id ?? pageView.pageNumber),
+  };
+  const reader = new BookReader(book, { ...context, signal });
   pageView.element.after(reader.element);
   await reader.start(title);
-  await reader.showTarget(getPageTarget(pageNumber));
 
-  const savePageNumber = () => {
-    const pages = [...reader.frame.document.querySelectorAll("section")];
-    context.state.pageNumber = Number(pages.find((page) => page.getBoundingClientRect().bottom > 1)?.id ?? pageNumber);
-  };
   const returnToPages = () => {
-    savePageNumber();
+    const pageNumber = book.findPageNumber(reader.frame.document);
     controller.abort();
     reader.element.remove();
-    pageView.element.hidden = false;
-    pageView.showPage(context.state.pageNumber);
+    pageView.element.hidden = state.isTextView = false;
+    state.position = { pageNumber };
+    pageView.showPage(pageNumber);
   };
-  reader.frame.document.addEventListener("scroll", savePageNumber);
   reader.element.append(createNotice("compact", "Text only, without figures or layout. ",
     createButton("Page view", returnToPages, { className: "plain" })));
 }
@@ -57,11 +60,13 @@ function getPageTarget(pageNumber) {
 async function extractPages(pdf, firstNumber) {
   const source = document.implementation.createHTMLDocument();
   for (let number = firstNumber; number < firstNumber + PAGES_PER_SECTION && number <= pdf.numPages; number++) {
-    const paragraphs = groupParagraphs((await (await pdf.getPage(number)).getTextContent()).items);
+    // PDF.js would expand a ligature before it reverses right-to-left text, and so reverse the ligature's letters.
+    const { items } = await (await pdf.getPage(number)).getTextContent({ disableNormalization: true });
+    const paragraphs = groupParagraphs(items).map((text) => text.replace(PRESENTATION_FORM, (form) => form.normalize("NFKC")));
     const label = `Page ${number}${paragraphs.length === 0 ? " has no text" : ""}`;
     source.body.append(createElement("section", { id: number },
       createElement("div", { className: "zircon-page-label", dir: "ltr" }, label),
-      ...paragraphs.map((text) => createElement("p", { dir: "auto" }, text))));
+      ...paragraphs.map((text) => createElement("p", {}, text))));
   }
   return source;
 }

@@ -4,6 +4,7 @@
 import { createElement } from "./dom.js";
 import { PdfPageView } from "./pdf-page-view.js";
 import { PdfSource } from "./pdf-source.js";
+import { enableLogicalTextOrder } from "./pdf-text-order.js";
 import { showTextView } from "./pdf-text-view.js";
 
 const LIBRARY_URL = "/assets/pdfjs";
@@ -28,14 +29,16 @@ export async function showPdf(viewer, file, context) {
     task.onPassword = async (submitPassword, reason) => submitPassword(
       (password = await promptForPassword(viewer, reason === library.PasswordResponses.INCORRECT_PASSWORD)));
     context.signal.addEventListener("abort", () => task.destroy());
-    return task.promise;
+    return task.promise.then(enableLogicalTextOrder);
   };
   const switchToText = () => showTextView(pageView, file.name, context).catch(context.reportError);
 
   const pdf = await openDocument(await source.createParameters(library));
   const pageView = new PdfPageView(viewer, { library, components, switchToText }, context);
   await pageView.showDocument(pdf);
-  if (innerWidth < MIN_PAGE_VIEW_WIDTH_PX) {
+  if (context.state.isTextView) {
+    switchToText();
+  } else if (context.state.isTextView === undefined && innerWidth < MIN_PAGE_VIEW_WIDTH_PX) {
     hasText(pdf).then((isText) => isText && switchToText(), context.reportError);
   }
 

@@ -1,5 +1,8 @@
 // The URLs by which documents refer to other files of their collection or book.
 
+const IMAGE_EXTENSION = /\.(avif|bmp|gif|jpe?g|png|svg|webp)([?#]|$)/i;
+const STYLE_URL = /url\(\s*(?:"([^"\n]*)"|'([^'\n]*)'|([^"'()\s]+))\s*\)|(@import\s*)(?:"([^"\n]*)"|'([^'\n]*)')/gi;
+
 export function encodePath(path) {
   return path.split("/").map(encodeURIComponent).join("/");
 }
@@ -23,4 +26,40 @@ export function parseZirconUrl(reference) {
   const [, link, rest] = /^\s*(zircon:\/\/[a-z0-9]+)(.*)/is.exec(reference) ?? [];
   const target = link ? resolveReference(rest, "") : null;
   return target && { link, ...target };
+}
+
+/** Returns the path that the references of `source` are relative to. A base that points outside is ignored. */
+export function findBasePath(source, path) {
+  const reference = Document.prototype.querySelector.call(source, "base[href]")?.getAttribute("href");
+  return reference ? resolveReference(reference, path)?.path ?? path : path;
+}
+
+export function hasImageExtension(reference) {
+  return IMAGE_EXTENSION.test(reference);
+}
+
+/** Returns the reference of an element that embeds a file, or "" if it has none. */
+export function findEmbeddedReference(element) {
+  const container = element.closest("picture, audio, video");
+  const references = [element, ...container?.querySelectorAll("source") ?? []].flatMap((candidate) => [
+    candidate.getAttribute("src"),
+    candidate.getAttribute("data"),
+    /\S*[^\s,]/.exec(candidate.getAttribute("srcset") ?? "")?.[0],
+  ]);
+  return references.find(Boolean)?.trim() ?? "";
+}
+
+/** True for an `object` or `embed` element whose file an `img` element can show. */
+export function isEmbeddedImage(element) {
+  const reference = findEmbeddedReference(element);
+  return /^image\//.test(element.getAttribute("type")) || reference.startsWith("data:image/") || hasImageExtension(reference);
+}
+
+/** Replaces each URL in the CSS `text` by `mapReference(reference)`, unless that is null. */
+export function replaceStyleUrls(text, mapReference) {
+  return text.replace(STYLE_URL, (match, doubleQuoted, singleQuoted, unquoted, importRule, ...importReferences) => {
+    const reference = doubleQuoted ?? singleQuoted ?? unquoted ?? importReferences[0] ?? importReferences[1];
+    const url = /^(#|$)/.test(reference) ? null : mapReference(reference);
+    return url === null ? match : `${importRule ? "@import " : ""}url("${url}")`;
+  });
 }

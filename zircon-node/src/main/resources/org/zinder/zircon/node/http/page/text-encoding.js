@@ -30,6 +30,11 @@ function resolveLabel(label) {
   }
 }
 
+/** A decoder emits U+FFFD for invalid bytes, and UTF-16 without a byte order mark decodes to text with U+0000. */
+export function hasDecodingError(text) {
+  return /[\0\ufffd]/.test(text);
+}
+
 /** The encoding menu, and the notice for text that is not valid in the selected encoding. */
 export class EncodingMenu {
   #select = createElement("select", { id: "encoding" });
@@ -47,8 +52,7 @@ export class EncodingMenu {
     this.notice.hidden = true;
   }
 
-  /** A decoder emits U+FFFD for invalid bytes, and UTF-16 without a byte order mark decodes to text with U+0000. */
   checkText(text) {
-    if (/[\0\ufffd]/.test(text)) this.notice.hidden = false;
+    if (hasDecodingError(text)) this.notice.hidden = false;
   }
 }

@@ -1,13 +1,30 @@
-// Finds a phrase in a document, across elements, ignoring case, accents, the style of quotes and the amount of space.
+// Finds a phrase in a document, across elements, ignoring case, accents, variants of a letter, the script of digits,
+// the style of quotes and the amount of space.
 
+/** Upper-case letters that Unicode does not decompose, and that people type as another. */
+const LETTER_VARIANTS = {
+  Æ: "AE", Ɓ: "B", Đ: "D", Ð: "D", Ɗ: "D", Ɖ: "D", Ǝ: "E", Ɛ: "E", Ƒ: "F", Ǥ: "G", Ħ: "H", Ɨ: "I", Ƙ: "K", Ł: "L", Ŋ: "N",
+  Ɲ: "N", Ø: "O", Œ: "OE", ẞ: "SS", Ŧ: "T", Þ: "TH", Ʉ: "U", Ʋ: "V", Ƴ: "Y", Ƶ: "Z",
+  // Arabic keyboards and Persian or Urdu ones have different code points for yeh, kaf, heh and alef.
+  "\u0649": "\u064a", "\u06cc": "\u064a", "\u06d2": "\u064a", "\u06a9": "\u0643",
+  "\u0629": "\u0647", "\u06c1": "\u0647", "\u06d5": "\u0647", "\u0671": "\u0627",
+};
 const foldedCharacters = new Map(Object.entries({ "‘": "'", "’": "'", "“": '"', "”": '"' }));
 
 function foldCharacter(character) {
   if (!foldedCharacters.has(character)) {
-    const folded = character.normalize("NFKD").toUpperCase().replace(/[\p{Mn}\p{Cf}\u0640]/gu, "");
+    const folded = character.normalize("NFKD").toUpperCase().replace(/[\p{Mn}\p{Cf}\u0640]/gu, "")
+      .replace(/\p{L}/gu, (letter) => LETTER_VARIANTS[letter] ?? letter).replace(/\p{Nd}/gu, getDigitValue);
     foldedCharacters.set(character, folded.replace(/\s/g, " "));
   }
   return foldedCharacters.get(character);
+}
+
+/** Unicode assigns decimal digits in ascending runs from 0 to 9, some of which are adjacent. */
+function getDigitValue(digit) {
+  let precedingCount = 0;
+  while (/\p{Nd}/u.test(String.fromCodePoint(digit.codePointAt(0) - precedingCount - 1))) precedingCount++;
+  return precedingCount % 10;
 }
 
 export function foldText(text) {
@@ -16,38 +33,54 @@ export function foldText(text) {
 
 /** Returns a Range for each match in `body`. */
 export function findMatches(body, query) {
-  const phrase = foldText(query);
-  if (phrase === "") return [];
-  const { text, positions } = indexText(body);
-  const ranges = [];
-  for (let index = text.indexOf(phrase); index >= 0; index = text.indexOf(phrase, index + phrase.length)) {
-    const [first, last] = [positions[index], positions[index + phrase.length - 1]];
+  return findPhrase(listTextParts(body), query).map(([first, last]) => {
     const range = body.ownerDocument.createRange();
     range.setStart(first.node, first.start);
     range.setEnd(last.node, last.end);
-    ranges.push(range);
-  }
-  return ranges;
+    return range;
+  });
 }
 
-/** Returns the folded text of `body`, and for each of its code units the source character's node and offsets. */
-function indexText(body) {
-  const units = [];
-  const positions = [];
-  const addText = (folded, position) => {
-    for (const unit of folded.split("")) {
-      if (unit === " " && units.at(-1) === " ") continue;
-      units.push(unit);
-      positions.push(position);
-    }
-  };
+/** Returns {index, length} for each match in the string `text`. */
+export function findTextMatches(text, query) {
+  return findPhrase([{ text }], query).map(([first, last]) => ({ index: first.start, length: last.end - first.start }));
+}
+
+/** Returns the positions of the first and the last character of each match. */
+function findPhrase(parts, query) {
+  const phrase = foldText(query).trim();
+  if (phrase === "") return [];
+  const { text, positions } = indexText(parts);
+  const matches = [];
+  for (let index = text.indexOf(phrase); index >= 0; index = text.indexOf(phrase, index + phrase.length)) {
+    matches.push([positions[index], positions[index + phrase.length - 1]]);
+  }
+  return matches;
+}
+
+/** Yields {text, node} for the document's own text, and a space for each element that separates words. */
+export function* listTextParts(body) {
   const walker = body.ownerDocument.createTreeWalker(body, NodeFilter.SHOW_TEXT | NodeFilter.SHOW_ELEMENT);
   for (let node = walker.nextNode(); node !== null; node = walker.nextNode()) {
-    if (/^(br|p|div|li|td|h\d)$/.test(node.localName)) addText(" ", { node, start: 0, end: 0 });
-    if (node.nodeType !== Node.TEXT_NODE || node.parentElement.closest("style, [hidden], .zircon-section-end")) continue;
+    if (/^(br|p|div|li|td|h\d)$/.test(node.localName)) yield { text: " ", node };
+    if (node.nodeType !== Node.TEXT_NODE) continue;
+    if (!node.parentElement.closest("style, [hidden], .zircon-section-end, .zircon-notice")) yield { text: node.data, node };
+  }
+}
+
+/** Returns the folded text of `parts`, and for each of its code units the source character's node and offsets. */
+function indexText(parts) {
+  const units = [];
+  const positions = [];
+  for (const { text, node } of parts) {
     let offset = 0;
-    for (const character of node.data) {
-      addText(foldCharacter(character), { node, start: offset, end: (offset += character.length) });
+    for (const character of text) {
+      const position = { node, start: offset, end: (offset += character.length) };
+      for (const unit of foldCharacter(character).split("")) {
+        if (unit === " " && units.at(-1) === " ") continue;
+        units.push(unit);
+        positions.push(position);
+      }
     }
   }
   return { text: units.join(""), positions };

@@ -4,6 +4,7 @@ import { readRange } from "./content-reader.js";
 import { bindReadingKeys, createToolbar } from "./controls.js";
 import { createButton, createElement } from "./dom.js";
 import { findDeclaredEncoding } from "./markup-parser.js";
+import { appendLines } from "./text-direction.js";
 import { EncodingMenu, selectEncoding } from "./text-encoding.js";
 
 const RANGE_BYTES = 256 * 1024;
@@ -18,7 +19,7 @@ export async function showText(viewer, file, { state, cache, reportError, signal
   if (ranges.length === 0) await loadNextRange();
   state.encoding ??= selectEncoding(ranges[0], file.mediaType.endsWith("xml") ? findDeclaredEncoding(ranges[0]) : "");
 
-  const text = createElement("pre", { className: "text", dir: "auto" });
+  const text = createElement("pre", { className: "text" });
   const menu = new EncodingMenu(state.encoding, decodeAllRanges);
   const moreButton = createButton("Show more", () => {
     moreButton.disabled = true;
@@ -30,7 +31,7 @@ export async function showText(viewer, file, { state, cache, reportError, signal
   function appendRange(bytes, index) {
     const decoded = decoder.decode(bytes, { stream: !isComplete(index + 1) });
     menu.checkText(decoded);
-    text.append(decoded);
+    appendLines(text, decoded);
     moreButton.hidden = isComplete(index + 1);
   }
 

@@ -1,0 +1,17 @@
+# The page reversed and missed right-to-left text
+
+**Found by** an independent test of the page.
+
+**Symptom.** Text view reversed a Persian PDF and search missed its words. Search missed the variants of yeh and kaf and Persian
+digits, and the filter `lodz` hid `Łódź`. Some lines ran the wrong way.
+
+**Cause.** PDF.js leaves text items in drawing order. Folding relied on Unicode decomposition alone. A whole text file took the
+direction of its first letter.
+
+**Fix.** Items that are drawn from left to right are put into logical order. Folding covers letter variants and digits, also in
+PDF search. Each line or block follows the majority of its letters.
+
+**Test.** `WritingSystemBrowserTest`.
+
+**Cost.** The text layer of a PDF page appears at once instead of in parts. Visual order is ambiguous where numbers adjoin Latin
+words, and mirrored brackets are left as the file has them.

@@ -1,0 +1,105 @@
+// Puts a PDF's right-to-left text into logical order. PDF.js does that inside each text item, but leaves the items in
+// the order in which they are drawn, and many files draw each line from left to right, one glyph per item.
+
+import { inferDirection, RIGHT_TO_LEFT_LETTER } from "./text-direction.js";
+
+/** These match the types of `getBidiType`. */
+const LEFT_TO_RIGHT_RUN = /(?=[^R]*L)[LN](?:[^R]*[LN])?|N+(?:SN+)*/g;
+const RIGHT_TO_LEFT_RUN = /R(?:[^L]*R)?/g;
+
+/** Applies to the text layer, the search and `getTextContent`, whose offsets must agree. Returns `pdf`. */
+export function enableLogicalTextOrder(pdf) {
+  const getPage = pdf.getPage.bind(pdf);
+  pdf.getPage = async (pageNumber) => Object.assign(await getPage(pageNumber), { streamTextContent });
+  return pdf;
+}
+
+/** Overrides the method of a page, which is `this`. */
+function streamTextContent(options) {
+  const chunks = [];
+  return Object.getPrototypeOf(this).streamTextContent.call(this, options).pipeThrough(new TransformStream({
+    transform: (chunk) => chunks.push(chunk),
+    flush: (controller) => controller.enqueue({
+      items: reorderItems(chunks.flatMap(({ items }) => items)),
+      styles: Object.assign(Object.create(null), ...chunks.map(({ styles }) => styles)),
+      lang: chunks[0]?.lang ?? null,
+    }),
+  }));
+}
+
+function reorderItems(items) {
+  const replacements = new Map();
+  for (const segment of splitSegments(items.filter(({ str }) => str !== undefined))) {
+    const texts = segment.map(({ str }) => str.trim()).filter(Boolean);
+    if (texts.length < 2 || !RIGHT_TO_LEFT_LETTER.test(texts.join(""))) continue;
+    const reordered = createItems(reorderGlyphs(segment.flatMap(listGlyphs), inferDirection(texts.join(""))));
+    reordered.at(-1).hasEOL = segment.at(-1).hasEOL;
+    segment.forEach((item, index) => replacements.set(item, index === 0 ? reordered : []));
+  }
+  return items.flatMap((item) => replacements.get(item) ?? item);
+}
+
+/** A segment is a part of a line that is drawn from left to right. */
+function splitSegments(items) {
+  const segments = [];
+  for (const item of items) {
+    const segment = segments.at(-1);
+    if (segment && !segment.at(-1).hasEOL && isRightOf(item, segment[0])) segment.push(item);
+    else segments.push([item]);
+  }
+  return segments;
+}
+
+/** Compares along the baseline of `first`, which may be rotated. A combining mark can be drawn anywhere near its base. */
+function isRightOf(item, first) {
+  const [scaleX, skewY, , , firstX, firstY] = first.transform;
+  const [deltaX, deltaY] = [item.transform[4] - firstX, item.transform[5] - firstY];
+  const isSameLine = Math.abs(deltaY * scaleX - deltaX * skewY) < scaleX ** 2 + skewY ** 2;
+  return /^\p{M}+$/u.test(item.str) || (isSameLine && deltaX * scaleX + deltaY * skewY >= 0);
+}
+
+/** Returns the characters of `item` in visual order. */
+function listGlyphs(item) {
+  return reorderGlyphs([...item.str].map((character) => ({ character })), item.dir)
+    .map(({ character }, index, { length }) => ({ character, item, index, width: item.width / length }));
+}
+
+/** Converts visual order to logical order, and the reverse, in text whose base direction is `direction`. */
+function reorderGlyphs(glyphs, direction) {
+  const isRightToLeft = direction === "rtl";
+  const result = isRightToLeft ? glyphs.toReversed() : [...glyphs];
+  const types = result.map(getBidiType).join("");
+  for (const { 0: { length }, index } of types.matchAll(isRightToLeft ? LEFT_TO_RIGHT_RUN : RIGHT_TO_LEFT_RUN)) {
+    const run = result.slice(index, index + length);
+    (isRightToLeft ? run.reverse() : reorderGlyphs(run, "rtl")).forEach((glyph, offset) => (result[index + offset] = glyph));
+  }
+  return result;
+}
+
+/** R and L are letters by their direction, N is a digit, S can separate the digits of one number, and O is the rest. */
+function getBidiType({ character }) {
+  if (/\p{L}/u.test(character)) return RIGHT_TO_LEFT_LETTER.test(character) ? "R" : "L";
+  if (/\p{Nd}/u.test(character)) return "N";
+  return /[-.,:/\u066b\u066c]/.test(character) ? "S" : "O";
+}
+
+/** Joins adjacent glyphs that come from the same item. */
+function createItems(glyphs) {
+  const groups = [];
+  for (const glyph of glyphs) {
+    if (groups.at(-1)?.[0].item === glyph.item) groups.at(-1).push(glyph);
+    else groups.push([glyph]);
+  }
+  return groups.map((group) => {
+    const { item, index, width } = group.reduce((left, glyph) => (glyph.index < left.index ? glyph : left));
+    const [scaleX, skewY, skewX, scaleY, x, y] = item.transform;
+    const advance = (index * width) / Math.hypot(scaleX, skewY);
+    return {
+      ...item,
+      str: group.map(({ character }) => character).join(""),
+      width: group.length * width,
+      transform: [scaleX, skewY, skewX, scaleY, x + advance * scaleX, y + advance * skewY],
+      hasEOL: false,
+    };
+  });
+}

@@ -1,0 +1,74 @@
+package org.zinder.zircon.testbed.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.node.client.ZirconClient;
+
+/** A name that gets a new edition while the page shows it. */
+class EditionBrowserTest extends BrowserTestBase {
+    private final NameKey key = NameKey.generate(new SecureRandom());
+
+    @Test
+    void searchUsesTheNewestEditionAlsoWhenRepeatedAndInASubdirectory() throws IOException {
+        publishEdition(Map.of("shelf/first.txt", ""));
+        browser.openLink(key.getLink().toUri());
+        browser.waitForElement("#filter").sendKeys("second", Keys.ENTER);
+        browser.waitForText("#content", "No file has all of these words");
+        String secondLink = publishEdition(Map.of("shelf/first.txt", "", "shelf/second.txt", ""));
+        browser.clickButton("Search");
+        browser.waitForText(".row", "second.txt");
+        browser.clickButton("Copy link");
+        browser.waitForText("#link-panel", secondLink);
+
+        browser.openLink(key.getLink().toUri());
+        browser.openRow("shelf/");
+        browser.waitForText(".row", "first.txt");
+        publishEdition(Map.of("shelf/third.txt", ""));
+        browser.waitForElement("#filter").sendKeys("third", Keys.ENTER);
+        browser.waitForText(".row", "third.txt");
+    }
+
+    @Test
+    void returningToANameShowsItsNewestEdition() throws IOException {
+        publishEdition(Map.of("a.txt", "First text"));
+        browser.openLink(key.getLink().toUri());
+        browser.openRow("a.txt");
+        browser.waitForText(".text", "First text");
+        publishEdition(Map.of("a.txt", "Second text", "b.txt", ""));
+        browser.clickButton("Back to the collection");
+        browser.waitForText("#collection-summary", "2 files");
+
+        browser.openLink(key.getLink().toUri() + "/a.txt");
+        browser.waitForText(".text", "Second text");
+        browser.openLink(key.getLink().toUri());
+        browser.waitForText("#collection-summary", "2 files");
+        publishEdition(Map.of("a.txt", "Third text"));
+        browser.getDriver().navigate().back();
+        browser.waitForText(".text", "Third text");
+    }
+
+    @Test
+    void searchFailsIfTheNameCannotBeResolved() throws IOException {
+        publishEdition(Map.of("a.txt", ""));
+        browser.openLink(key.getLink().toUri());
+        browser.waitForText(".row", "a.txt");
+        apiProxy.stubResponses("/v1/tickets HTTP", 503, "{\"detail\": \"retry later\"}");
+        browser.waitForElement("#filter").sendKeys("second", Keys.ENTER);
+        browser.waitForText("#content .error", "Retry later");
+        assertThat(browser.waitForElement("#content").getText()).doesNotContain("No file", "0 matching");
+    }
+
+    private String publishEdition(Map<String, String> textsByPath) throws IOException {
+        String link = publishTexts(textsByPath);
+        new ZirconClient(publisher.endpoint())
+                .publishEdition(key, LinkTarget.parse(link).link());
+        return link;
+    }
+}

@@ -1,0 +1,108 @@
+package org.zinder.zircon.testbed.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.zinder.zircon.testbed.web.Browser.FRAME;
+import static org.zinder.zircon.testbed.web.EpubFixture.createChapter;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/** Back and Forward inside a document, and to a document. */
+class HistoryBrowserTest extends BrowserTestBase {
+    private static final String FILLER = "<p>The caravan went on.</p>".repeat(100);
+    private static final String REFERENCE = FRAME + ".getElementById('reference')";
+    private static final String NOTE = FRAME + ".getElementById('note')";
+
+    @Test
+    void backReturnsFromAFootnoteToItsReference() throws IOException {
+        openFile(
+                "book.epub",
+                EpubFixture.createBook(
+                        3,
+                        createChapter(FILLER + "<a id='reference' href='part%202.xhtml#note'>1</a>" + FILLER),
+                        createChapter(FILLER + "<p id='note'>Note</p>" + FILLER)));
+        followFootnoteAndReturn();
+        browser.getDriver().navigate().forward();
+        browser.waitUntilInViewport(NOTE);
+    }
+
+    @Test
+    void backReturnsFromAnAnchorAndKeepsTheZoomOfAPage() throws IOException {
+        String page =
+                FILLER + "<a id=reference href=#note>1</a> <a id=other href=b.txt>b</a>" + FILLER + "<p id=note>n";
+        browser.openLink(publishTexts(Map.of("a.html", page, "b.txt", "Other file")) + "/a.html");
+        browser.clickButton("Zoom in");
+        followFootnoteAndReturn();
+        double height = browser.evaluateNumber(FRAME + ".scrollingElement.scrollHeight");
+        browser.clickInFrame("#other");
+        browser.waitForText(".text", "Other file");
+        browser.getDriver().navigate().back();
+        browser.waitUntilInViewport(REFERENCE);
+        assertThat(browser.evaluateNumber(FRAME + ".scrollingElement.scrollHeight"))
+                .isCloseTo(height, within(2.0));
+    }
+
+    @Test
+    void backReturnsFromAPdfDestinationAndKeepsTheZoomAndTheView() throws IOException {
+        String otherLink = publishTexts(Map.of("a.txt", ""));
+        openFile("book.pdf", PdfFixture.createBook(20, 1));
+        browser.waitForText(".textLayer", "page 1.");
+        browser.clickButton("Zoom in");
+        browser.clickButton("Next page");
+        browser.clickButton("Contents");
+        browser.clickButton("Middle");
+        waitForPageNumber(10);
+        browser.getDriver().navigate().back();
+        waitForPageNumber(2);
+
+        String pageWidth = "document.querySelector('.page').clientWidth";
+        double zoomedWidth = browser.evaluateNumber(pageWidth);
+        visitAndReturn(otherLink);
+        waitForPageNumber(2);
+        browser.waitForScript("Math.abs(%s - %s) <= 2".formatted(pageWidth, zoomedWidth));
+
+        browser.clickButton("Text view");
+        browser.waitForText(".book", "Text only");
+        visitAndReturn(otherLink);
+        browser.waitUntilInViewport(FRAME + ".getElementById('2')");
+    }
+
+    @Test
+    void backKeepsTheZoomOfAnImage() throws IOException {
+        String link = publishTexts(Map.of("a.svg", "<svg xmlns='http://www.w3.org/2000/svg' width='80' height='20'/>"));
+        browser.openLink(link + "/a.svg");
+        browser.waitForScript("document.querySelector('.picture img').width === 80");
+        browser.clickButton("Zoom in");
+        visitAndReturn(link);
+        browser.waitForScript("document.querySelector('.picture img').width === 120");
+    }
+
+    @Test
+    void spaceScrollsAfterAClickOnAToolbarButton() throws IOException {
+        openFile("book.epub", EpubFixture.createBook(3, createChapter(FILLER)));
+        browser.waitForFrameText("caravan");
+        browser.clickButton("Zoom in");
+        browser.pressKeys(Keys.SPACE);
+        browser.waitForScript(FRAME + ".scrollingElement.scrollTop > 300");
+    }
+
+    private void followFootnoteAndReturn() {
+        browser.clickInFrame("#reference");
+        browser.waitUntilInViewport(NOTE);
+        browser.getDriver().navigate().back();
+        browser.waitUntilInViewport(REFERENCE);
+    }
+
+    private void visitAndReturn(String collectionLink) {
+        browser.openLink(collectionLink);
+        browser.waitForText("#collection-summary", "1 file");
+        browser.getDriver().navigate().back();
+    }
+
+    private void waitForPageNumber(int pageNumber) {
+        browser.waitForScript("document.querySelector('#page-number').value === '" + pageNumber + "'");
+    }
+}

@@ -1,0 +1,110 @@
+package org.zinder.zircon.testbed.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.web.Browser.FRAME;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WindowType;
+
+/** What the page states while the node works but the network does not supply content. */
+class OutageBrowserTest extends BrowserTestBase {
+    private static final String RETRY_LATER = "{\"detail\": \"retry later\"}";
+    private static final int BROWSER_CONNECTION_LIMIT = 6;
+
+    @Test
+    void pendingAndFailedListingsStateNoCount() throws IOException {
+        apiProxy.stallRequests("GET /v1/listings/");
+        browser.openLink(publishTexts(Map.of("a.txt", "")));
+        browser.waitForText("#collection-summary", "loading");
+        assertThat(browser.waitForElement("#collection-summary").getText()).doesNotContain("0");
+        apiProxy.stubResponses("GET /v1/searches/", 503, RETRY_LATER);
+        browser.waitForElement("#filter").sendKeys("a", Keys.ENTER);
+        browser.waitForText("#content .error", "Retry later");
+        assertThat(browser.waitForElement("#collection-summary").getText()).doesNotContain("0");
+    }
+
+    @Test
+    void firstFailedAttemptIsReportedWhileTheNextIsPending() throws IOException {
+        browser.getDriver().executeScript("""
+                const fetchFromNode = window.fetch;
+                let attemptCount = 0;
+                window.fetch = async (url, options) => {
+                  if (!url.startsWith("/v1/listings/")) return fetchFromNode(url, options);
+                  return attemptCount++ === 0 ? Response.json({ detail: "a" }, { status: 503 }) : new Promise(() => {});
+                };
+                """);
+        browser.openLink(publishTexts(Map.of("a.txt", "")));
+        browser.waitForText("#content .warning", "Trying again");
+    }
+
+    @Test
+    void incompleteListingKeepsItsRowsAndItsErrorWhileItIsFiltered() throws IOException {
+        browser.getDriver().executeScript("""
+                const fetchFromNode = window.fetch;
+                let attemptCount = 0;
+                window.fetch = async (url, options) => {
+                  const response = await fetchFromNode(url, options);
+                  if (!url.startsWith("/v1/listings/")) return response;
+                  if (attemptCount++ > 0) return Response.json({ detail: "a" }, { status: 503 });
+                  const bytes = new Uint8Array(await response.arrayBuffer());
+                  return new Response(new ReadableStream({
+                    start: (controller) => (window.listingController = controller).enqueue(bytes),
+                  }));
+                };
+                """);
+        browser.openLink(publishTexts(Map.of("apple.txt", "", "pear.txt", "")));
+        browser.waitForText(".row", "apple.txt");
+        browser.evaluateScript("listingController.error(new TypeError())");
+        browser.waitForText("#content .error", "incomplete");
+        browser.waitForElement("#filter").sendKeys("pear");
+        browser.waitForText(".row", "pear.txt");
+        browser.waitForText("#content .error", "incomplete");
+        browser.waitForText("#collection-summary", "1 file so far");
+    }
+
+    @Test
+    void statusIsShownWhileMoreTabsWaitThanTheBrowserHasConnections() throws IOException {
+        String link = publishTexts(Map.of("a.txt", ""));
+        var driver = browser.getDriver();
+        String statusTab = driver.getWindowHandle();
+        List<String> waitingTabs = new ArrayList<>();
+        for (int index = 0; index < BROWSER_CONNECTION_LIMIT; index++) {
+            waitingTabs.add(driver.switchTo().newWindow(WindowType.TAB).getWindowHandle());
+            signIn();
+        }
+        apiProxy.stallRequests("POST /v1/tickets");
+        for (String tab : waitingTabs) {
+            driver.switchTo().window(tab);
+            browser.openLink(link);
+            browser.waitForText("#content", "Fetching");
+        }
+        driver.switchTo().window(statusTab).navigate().refresh();
+        browser.clickButton("Status");
+        browser.waitForText("#status", "Running as a publisher");
+
+        apiProxy.dropStalledRequests();
+        driver.switchTo().window(waitingTabs.getLast());
+        browser.waitForText(".row", "a.txt");
+    }
+
+    @Test
+    void imagesAndStyleSheetsAreReportedDuringAnOutageAndLoadAfterIt() throws IOException {
+        String link = publishTexts(Map.of(
+                "a.html", "<link rel=stylesheet href=late.css><h1>Title</h1><img src=late.svg>",
+                "late.css", "h1 { font-size: 33px }",
+                "late.svg", "<svg xmlns='http://www.w3.org/2000/svg' width='70' height='20'/>"));
+        apiProxy.stubResponses("/late.", 503, RETRY_LATER);
+        browser.openLink(link + "/a.html");
+        browser.waitForFrameText("This image has not arrived yet");
+        browser.waitForFrameText("This style sheet has not arrived yet");
+        apiProxy.removeStubs();
+        browser.waitForScript(FRAME + ".querySelector('img').naturalWidth === 70");
+        browser.waitForScript("getComputedStyle(" + FRAME + ".querySelector('h1')).fontSize === '33px'");
+        browser.waitForScript(FRAME + ".body.innerText.trim() === 'Title'");
+    }
+}

@@ -1,0 +1,113 @@
+package org.zinder.zircon.testbed.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.web.Browser.FRAME;
+import static org.zinder.zircon.testbed.web.EpubFixture.createChapter;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/** Letter variants, digits, the direction of lines, and vertical text. */
+class WritingSystemBrowserTest extends BrowserTestBase {
+    private static final String PERSIAN = "BBC گزارش داد که این کتاب منتشر شده است";
+    private static final String ENGLISH = "سلام is how the letter begins";
+
+    @Test
+    void filterAndBookSearchIgnoreLetterVariantsAndTheScriptOfDigits() throws IOException {
+        browser.openLink(publishTexts(Map.of("Łódź.txt", "", "Bergen.txt", "")));
+        browser.waitForListing();
+        browser.waitForElement("#filter").sendKeys("lodz");
+        browser.waitForText(".row", "Łódź.txt");
+
+        openFile("book.epub", EpubFixture.createBook(3, createChapter("<p>علي كتاب ۱۴۰۲</p>")));
+        browser.waitForFrameText("۱۴۰۲");
+        browser.waitForElement(".search input").sendKeys("علی کتاب 1402", Keys.ENTER);
+        browser.waitForText(".search", "1 of 1");
+    }
+
+    @Test
+    void eachLineAndBlockRunsInTheDirectionOfMostOfItsLetters() throws IOException {
+        openFile("a.txt", (PERSIAN + "\n" + ENGLISH + "\n").getBytes(UTF_8));
+        browser.waitForText(".text", "BBC");
+        assertThat(listDirections("document.querySelector('.text')")).containsExactly("rtl", "ltr");
+
+        String blocks = "<blockquote>%1$s</blockquote><div>%1$s</div><h4>%1$s</h4><p>%1$s</p><p>%2$s</p><p dir=ltr>%1$s"
+                .formatted(PERSIAN, ENGLISH);
+        for (String majority : List.of("river ", "رودخانه ")) {
+            openFile("a.html", (blocks + "<p>" + majority.repeat(100)).getBytes(UTF_8));
+            browser.waitForFrameText(majority);
+            assertThat(listDirections(FRAME + ".body")).startsWith("rtl", "rtl", "rtl", "rtl", "ltr", "ltr");
+        }
+    }
+
+    @Test
+    void pdfWithGlyphsInVisualOrderIsSearchedAndReflowedInReadingOrder() throws IOException {
+        // From left to right, with the presentation forms that a browser's PDF export uses.
+        String glyphs = "12 \u06cc\ufeb3\u0631\ufe8e\ufed3 PDF \ufee6\ufe98\ufee3";
+        openFile("a.pdf", PdfFixture.createGlyphLine(glyphs));
+        browser.waitForText(".textLayer", "1");
+        browser.waitForElement(".search input").sendKeys("فارسي ۱۲", Keys.ENTER);
+        browser.waitForText(".search", "1 of 1");
+        browser.waitForElement(".highlight.selected");
+        browser.clickButton("Text view");
+        browser.waitForFrameText("متن PDF فارسی 12");
+    }
+
+    @Test
+    void pageBoxAcceptsPersianDigits() throws IOException {
+        openFile("book.pdf", PdfFixture.createBook(20, 1));
+        browser.waitForText(".textLayer", "page 1.");
+        browser.waitForElement("#page-number").click();
+        browser.pressControlKey("a");
+        browser.pressKeys("۱۵", Keys.ENTER);
+        browser.waitForScript("document.querySelector('#page-number').value === '15'");
+    }
+
+    @Test
+    void pagingShowsEveryParagraphOfAVerticalChapter() throws IOException {
+        int paragraphCount = 60;
+        String body = "<style>html { writing-mode: vertical-rl }</style>" + "<p>直排文字</p>".repeat(paragraphCount);
+        openFile("book.epub", EpubFixture.createBook(3, createChapter(body), createChapter("Second chapter")));
+        browser.waitForScript(FRAME + ".querySelector('.zircon-section-end') !== null");
+        String markVisibleParagraphs = """
+                [...%1$s.querySelectorAll("p")].filter(paragraph => {
+                  const box = paragraph.getBoundingClientRect();
+                  return paragraph.wasVisible ||= box.left >= 0 && box.right <= %1$s.defaultView.innerWidth;
+                }).length""".formatted(FRAME);
+        double seenCount = browser.evaluateNumber(markVisibleParagraphs);
+        assertThat(seenCount).isLessThan(paragraphCount);
+        while (seenCount < paragraphCount) {
+            browser.pressKeys(Keys.SPACE);
+            double previousCount = seenCount;
+            seenCount = browser.evaluateNumber(markVisibleParagraphs);
+            assertThat(seenCount).isGreaterThan(previousCount);
+        }
+        browser.pressKeys(Keys.END, Keys.SPACE);
+        browser.waitForFrameText("Second chapter");
+    }
+
+    /** Returns for each line in {@code root} on which side of its last character its first one is drawn. */
+    private List<String> listDirections(String root) {
+        return List.of(((String) browser.evaluateScript("""
+                (root => {
+                  const walker = root.ownerDocument.createTreeWalker(root, NodeFilter.SHOW_TEXT);
+                  const getLeft = (offset) => {
+                    const range = root.ownerDocument.createRange();
+                    range.setStart(walker.currentNode, offset);
+                    range.setEnd(walker.currentNode, offset + 1);
+                    return range.getBoundingClientRect().left;
+                  };
+                  const directions = [];
+                  while (walker.nextNode()) {
+                    for (const { 0: line, index } of walker.currentNode.data.matchAll(/.+/g)) {
+                      directions.push(getLeft(index) > getLeft(index + line.length - 1) ? "rtl" : "ltr");
+                    }
+                  }
+                  return directions.join();
+                })(%s)""".formatted(root))).split(","));
+    }
+}
