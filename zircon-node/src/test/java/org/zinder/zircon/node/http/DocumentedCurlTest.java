@@ -1,13 +1,18 @@
 package org.zinder.zircon.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.node.http.TestServer.NO_BODY;
+import static org.zinder.zircon.node.http.TestServer.parseJson;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.file.FileLink;
+import tools.jackson.databind.JsonNode;
 
 @EnabledOnOs(OS.LINUX)
 class DocumentedCurlTest {
@@ -21,12 +26,7 @@ class DocumentedCurlTest {
         try (TestServer server = new TestServer()) {
             String id = server.publishFile("film.mp4", content);
             String argumentRecorder = "curl() { echo \"$@\" >arguments; command curl \"$@\"; }; ";
-            ProcessBuilder curl = new ProcessBuilder("bash", "-c", argumentRecorder + command.replace("/ID", "/" + id))
-                    .directory(directory.toFile())
-                    .redirectError(ProcessBuilder.Redirect.DISCARD);
-            curl.environment().put("API", server.getOrigin());
-            curl.environment().put("AUTH", "Authorization: Bearer " + TestServer.API_TOKEN);
-            curl.environment().put("no_proxy", "*");
+            ProcessBuilder curl = createShell(server, directory, argumentRecorder + command.replace("/ID", "/" + id));
 
             server.network.setAvailable(false);
             assertThat(curl.start().waitFor()).isNotZero();
@@ -38,5 +38,40 @@ class DocumentedCurlTest {
                     .doesNotContain(TestServer.API_TOKEN, id);
         }
         assertThat(directory.resolve("film.mp4")).hasBinaryContent(content);
+    }
+
+    @Test
+    void resumedDownloadOfANameNeverMixesEditions(@TempDir Path directory) throws Exception {
+        String script = Files.readAllLines(Path.of("../docs/http-api.md")).stream()
+                .filter(line -> line.contains("get_film"))
+                .collect(Collectors.joining("\n"));
+        Path output = directory.resolve("film.mp4");
+        try (TestServer server = new TestServer()) {
+            JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
+            String id = FileLink.parse(name.path("link").asString()).getId();
+            ProcessBuilder curl = createShell(server, directory, script.replace("/ID", "/" + id));
+            NameEndpointsTest.publishEdition(server, name, "first");
+            assertThat(curl.start().waitFor()).isZero();
+
+            Files.writeString(output, "fi");
+            assertThat(curl.start().waitFor()).isZero();
+            assertThat(output).hasContent("first");
+
+            Files.writeString(output, "fi");
+            NameEndpointsTest.publishEdition(server, name, "second");
+            int exitCode = curl.start().waitFor();
+            assertThat(output).hasContent("fi");
+            assertThat(exitCode).isNotZero();
+        }
+    }
+
+    private static ProcessBuilder createShell(TestServer server, Path directory, String script) {
+        ProcessBuilder shell = new ProcessBuilder("bash", "-c", script)
+                .directory(directory.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD);
+        shell.environment().put("API", server.getOrigin());
+        shell.environment().put("AUTH", "Authorization: Bearer " + TestServer.API_TOKEN);
+        shell.environment().put("no_proxy", "*");
+        return shell;
     }
 }

@@ -20,7 +20,7 @@ import org.zinder.zircon.core.name.Series.Kind;
 import tools.jackson.databind.JsonNode;
 
 class NameEndpointsTest {
-    private static void publishEdition(TestServer server, JsonNode name, String text) throws Exception {
+    static void publishEdition(TestServer server, JsonNode name, String text) throws Exception {
         String id = server.publishFile("a.txt", text.getBytes(UTF_8));
         Map<String, String> body = Map.of("key", name.get("key").asString(), "editionLink", id);
         assertThat(server.postJson(API_TOKEN, "/v1/editions", body).statusCode())

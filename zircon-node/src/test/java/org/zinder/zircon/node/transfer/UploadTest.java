@@ -87,6 +87,28 @@ class UploadTest {
         assertFailure(Reason.CONTENT_CHANGED, () -> resumeUpload(token));
     }
 
+    /** The token and the second body both match the stated hash, so only the saved chunks' keys differ. */
+    @Test
+    void prefixSavedFromOtherContentIsRefused() {
+        ContentHash hash = computeHash();
+        content[5]++;
+        String token = interruptUpload(hash);
+        content[5]--;
+        int insertCount = network.getInsertedKeys().size();
+        assertFailure(Reason.CONTENT_CHANGED, () -> resumeUpload(token));
+        assertThat(network.getInsertedKeys()).hasSize(insertCount);
+    }
+
+    @Test
+    void savedPrefixLongerThanTheStatedContentIsRefused() {
+        byte[] shortContent = createContent(10);
+        ContentHash hash = new ContentHash(Sha256.computeDigest(shortContent));
+        String token = interruptUpload(hash);
+        assertFailure(
+                Reason.CONTENT_CHANGED,
+                () -> service.publish(METADATA, new ByteArrayInputStream(shortContent), null, hash, token));
+    }
+
     @Test
     void noLinkIsIssuedUnlessEveryChunkIsSaved() {
         for (int savedCount : new int[] {0, 253, 254, 255}) {
