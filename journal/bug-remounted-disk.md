@@ -10,7 +10,7 @@ held 0 of 76 chunks, and kept its ring position while `zircon status` found no n
 **Fix.** `zircon node` compares the device and inode of both open files with those at their paths every second, and starts again in its
 process if they differ. An index is deleted only if the open slot file is beside it and accepts a test write.
 
-**Cost.** Two `stat` calls a second. The restart closes the node's links, and the API gets a new port unless `--api` names one.
+**Cost.** Two `stat` calls a second. The restart closes the node's links and ends its browser sessions.
 A transient read error on a disk that accepts writes still causes a rebuild, which loses nothing.
 
 **Tests.** `UnwritableStoreTest.storeLeavesTheIndexOfARemountedDiskIntact` and `LauncherProcessTest.nodeReopensADataDirectoryThatIsMountedAgain`.

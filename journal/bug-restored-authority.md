@@ -23,5 +23,12 @@ authority signs the merge. Each change of the seeds or the node count adds an id
 while two sides have different new stamp keys. 0.2.0 refuses the new bulletin files. Two diverging bulletins that were both signed by
 0.2.0 are told apart by revocations and stamp keys only.
 
+**Found in the fix** by a second test of the operator's tools:
+
+- The merge brought back a removed seed, because every first bulletin counted as a change of the seeds. It no longer does, and if both
+  sides did change settings and list different seeds, the authority asks for `--seed`.
+- After a correct restore, `revoke` of a seed's outdated file succeeded and left the running seed valid. It now fails with that seed's
+  id, which `network list` takes from the bulletin.
+
 **Tests.** `BulletinTest.divergingBulletinsAllApplyUntilOneSupersedesThem`, `AuthorityRecoveryTest`,
 `StampTest.divergingStampKeysAreBothRetired` and `SavedBulletinsTest`.

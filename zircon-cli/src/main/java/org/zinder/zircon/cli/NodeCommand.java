@@ -33,6 +33,9 @@ final class NodeCommand implements Callable<Integer> {
 
     private final Map<ConfigKey, String> options = new EnumMap<>(ConfigKey.class);
 
+    /** Reused when the node reopens its files, so that clients keep their URL. */
+    private int previousApiPort;
+
     @Mixin
     DataDirectoryOption dataDirectory = new DataDirectoryOption();
 
@@ -103,8 +106,13 @@ final class NodeCommand implements Callable<Integer> {
     /** Returns true if the node has stopped in order to reopen its files. */
     private boolean runNode(ConfigLoader loader, @Nullable Path invite) throws IOException, InterruptedException {
         CountDownLatch stopRequested = new CountDownLatch(1);
+        NodeConfig config = loader.load(invite);
+        if (config.apiAddress().getPort() == 0) {
+            config = config.withApiPort(previousApiPort);
+        }
         Thread shutdownHook;
-        try (ZirconNode node = ZirconNode.start(loader.load(invite), loader)) {
+        try (ZirconNode node = ZirconNode.start(config, loader)) {
+            previousApiPort = node.getApiEndpoint().url().getPort();
             Logger log = LoggerFactory.getLogger(NodeCommand.class);
             shutdownHook = new Thread(() -> {
                 stopRequested.countDown();

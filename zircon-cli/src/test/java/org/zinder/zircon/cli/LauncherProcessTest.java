@@ -214,6 +214,7 @@ class LauncherProcessTest {
                 .as(readOutput())
                 .isTrue();
         assertThat(layout.findEndpoint()).isPresent();
+        assertThat(urlFile).hasSameTextualContentAs(archive.resolve("old/api-url"));
         process.destroy();
         process.waitFor();
         assertThat(readOutput()).containsOnlyOnce("Stopped");

@@ -131,6 +131,11 @@ public final class ProtocolNode {
         bulletins.announceBulletin(signedBulletin);
     }
 
+    /** Dials {@code addresses} during the next minutes, so that new seeds do not form a ring of their own. */
+    public void joinThroughFormerSeeds(List<InetSocketAddress> addresses) {
+        ring.joinThroughFormerSeeds(addresses);
+    }
+
     public @Nullable Opaque findSignedBulletin() {
         return bulletins.findEncodedBulletin();
     }
@@ -209,7 +214,7 @@ public final class ProtocolNode {
     }
 
     private void applyBulletin(Bulletin bulletin) {
-        seeds.replaceSeeds(bulletin.seeds(), bulletin);
+        ring.onSeedsAdded(seeds.replaceSeeds(bulletin.seeds(), bulletin));
         ring.startRosterEpoch(bulletin);
         ring.startSizeEpoch(bulletin.statedSize());
         saveAlarm.runWithin(0);

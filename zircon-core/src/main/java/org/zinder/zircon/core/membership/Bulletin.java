@@ -65,6 +65,14 @@ public record Bulletin(
         return new Bulletin(sequence, statedSize, revocations, keys, salt, seeds, history);
     }
 
+    /** Lists the seeds with which the network was created, if no bulletin has any yet. That is no change of settings. */
+    public Bulletin withInitialSeeds(List<Seed> initialSeeds) {
+        return seeds.isEmpty()
+                ? new Bulletin(
+                        sequence, statedSize, revocations, stampKeys, stampKeySalt, List.copyOf(initialSeeds), history)
+                : this;
+    }
+
     public Bulletin withSeeds(List<Seed> currentSeeds) {
         return currentSeeds.equals(seeds)
                 ? this

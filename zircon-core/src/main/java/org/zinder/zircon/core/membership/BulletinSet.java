@@ -3,7 +3,6 @@ package org.zinder.zircon.core.membership;
 import java.net.InetSocketAddress;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -112,6 +111,14 @@ public final class BulletinSet implements TrustPolicy {
         return bulletins.size() > 1;
     }
 
+    /** Whether the merged seeds include an address that one side may have removed. */
+    public boolean hasAmbiguousSeeds() {
+        return selectLatestSettings(
+                        bulletins.stream().map(SignedBulletin::content).toList())
+                .stream()
+                .anyMatch(bulletin -> bulletin.seeds().size() != content.seeds().size());
+    }
+
     /** Equal for equal sets. */
     long getDigest() {
         return digest;
@@ -147,10 +154,6 @@ public final class BulletinSet implements TrustPolicy {
                 .flatMap(bulletin -> bulletin.stampKeys().stream())
                 .distinct()
                 .toList();
-        List<Bulletin> withLatestSettings = new ArrayList<>(contents);
-        withLatestSettings.removeIf(bulletin -> contents.stream()
-                .map(Bulletin::history)
-                .anyMatch(history -> history.containsAll(bulletin.history()) && !history.equals(bulletin.history())));
         return new Bulletin(
                 contents.getFirst().sequence(),
                 contents.stream()
@@ -160,11 +163,21 @@ public final class BulletinSet implements TrustPolicy {
                 revocations,
                 stampKeys,
                 byKeyCount.getFirst().stampKeySalt(),
-                mergeSeeds(withLatestSettings, revocations),
+                mergeSeeds(selectLatestSettings(contents), revocations),
                 contents.stream()
                         .map(Bulletin::history)
                         .reduce(SettingsHistory::mergeWith)
                         .orElseThrow());
+    }
+
+    /** Omits each bulletin whose changes of settings are only a part of another's. */
+    private static List<Bulletin> selectLatestSettings(List<Bulletin> contents) {
+        return contents.stream()
+                .filter(bulletin -> contents.stream()
+                        .map(Bulletin::history)
+                        .noneMatch(history ->
+                                history.containsAll(bulletin.history()) && !history.equals(bulletin.history())))
+                .toList();
     }
 
     /** For an address with several identities, it takes the first that is not revoked. */

@@ -6,4 +6,7 @@ import org.zinder.zircon.core.model.StorageRange;
 public sealed interface StorageNotice extends Message {
     /** The range of the sender. The receiver answers the first one on a link with its own. */
     record Range(StorageRange range) implements StorageNotice {}
+
+    /** The sender's store may have lost chunks, whose replacement can be the receiver's task. */
+    record ChunksLost() implements StorageNotice {}
 }

@@ -63,6 +63,7 @@ public final class ViewTracker {
     private StoreState storeState = new StoreState(StorageRange.UNLIMITED_RADIUS, 0, true);
     private int networkSize = 1;
     private long nextUpdateNanos;
+    private long chunkLossReportCount;
 
     /**
      * What the local store contributes to the node's {@link StorageRange}.
@@ -214,6 +215,18 @@ public final class ViewTracker {
         entry.node = StorageNode.of(peer.getMember(), range);
         advertiseRange(entry);
         scheduleUpdate();
+    }
+
+    public void onChunkLossReported(Peer peer) {
+        if (view.findIndex(peer) >= 0) {
+            chunkLossReportCount++;
+            changeListener.run();
+        }
+    }
+
+    /** The number of times that a neighbor has reported lost chunks. */
+    public long getChunkLossReportCount() {
+        return chunkLossReportCount;
     }
 
     public void setStoreState(StoreState state) {

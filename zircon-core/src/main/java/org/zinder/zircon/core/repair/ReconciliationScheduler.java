@@ -52,6 +52,7 @@ final class ReconciliationScheduler {
     private final Puller puller;
     private final Runnable starter;
     private final OverloadThrottle throttle;
+    private final ChunkLossNotifier lossNotifier;
     private final Alarm alarm;
     private final Backoff retryBackoff;
     private final Backoff custodyBackoff;
@@ -61,6 +62,7 @@ final class ReconciliationScheduler {
     private long latestLossNanos;
     private long formationEndNanos;
     private long settleDeadlineNanos = Long.MAX_VALUE;
+    private long observedLossReportCount;
     private boolean running;
     private boolean due;
 
@@ -71,6 +73,7 @@ final class ReconciliationScheduler {
         this.puller = puller;
         this.starter = starter;
         this.throttle = new OverloadThrottle(context.host());
+        this.lossNotifier = new ChunkLossNotifier(context);
         this.alarm = context.createAlarm(this::requestReconciliation);
         this.retryBackoff = new Backoff(
                 Duration.ofSeconds(1), Duration.ofMinutes(5), context.host().random());
@@ -120,6 +123,7 @@ final class ReconciliationScheduler {
     }
 
     void onStoreFault() {
+        lossNotifier.onStoreFault();
         scheduleWithin(CHANGE_DELAY);
     }
 
@@ -169,6 +173,10 @@ final class ReconciliationScheduler {
     }
 
     void startIfDue() {
+        if (observedLossReportCount != context.views().getChunkLossReportCount()) {
+            observedLossReportCount = context.views().getChunkLossReportCount();
+            scheduleWithin(CHANGE_DELAY.plus(rangeDelay));
+        }
         if (!due || running || context.getView().getRingNeighbors().isEmpty()) {
             return;
         }

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,12 @@ final class Bootstrap {
     private static final Duration MAX_URGENT_INTERVAL = Duration.ofSeconds(8);
     private static final Duration MAX_ROUTINE_INTERVAL = Duration.ofMinutes(10);
 
+    /** The rounds that follow a change of the seeds. With the routine backoff they span about 8 minutes. */
+    private static final int MERGE_ROUND_COUNT = 8;
+
+    /** The mean number of nodes that dial one seed in such a round, whatever the network's size. */
+    private static final int DIALS_PER_MERGE_ROUND = 16;
+
     /** An entry link is held this long, which lets the node open links of its own. */
     static final Duration ENTRY_HOLD = Duration.ofSeconds(30);
 
@@ -61,6 +68,9 @@ final class Bootstrap {
     private final KnownPeers remembered = new KnownPeers();
     private final Set<InetSocketAddress> dialedSeeds = new HashSet<>(4);
     private final Map<InetSocketAddress, Peer> linkedSeeds = new HashMap<>(4);
+    private final Set<InetSocketAddress> mergeAddresses = new LinkedHashSet<>(0);
+    private int remainingMergeRounds;
+    private int mergingNodeCount;
     private int nextSeedIndex;
     private boolean entered;
     private boolean urgent = true;
@@ -98,6 +108,17 @@ final class Bootstrap {
         alarm.runWithin(0);
     }
 
+    /** Dials {@code addresses}, which may be on another ring, in the next rounds. About {@code nodeCount} nodes share that work. */
+    void startMerge(List<InetSocketAddress> addresses, int nodeCount) {
+        if (!addresses.isEmpty()) {
+            mergeAddresses.addAll(addresses);
+            remainingMergeRounds = MERGE_ROUND_COUNT;
+            mergingNodeCount = Math.max(1, nodeCount);
+            routineBackoff.reset();
+            alarm.runWithin(0);
+        }
+    }
+
     /** Keeps a lost neighbor, which may be on the other side of a partition. */
     void remember(Contact contact) {
         remembered.addContact(contact);
@@ -132,6 +153,7 @@ final class Bootstrap {
         if (peers.isConfined()) {
             return;
         }
+        runMergeRound();
         long ringPeerCount = peers.getPeers().stream().filter(Peer::isOnRing).count();
         boolean isolated = ringPeerCount == 0;
         urgent = isolated
@@ -158,23 +180,37 @@ final class Bootstrap {
         alarm.runWithin((urgent ? urgentBackoff : routineBackoff).nextDelay());
     }
 
+    private void runMergeRound() {
+        for (InetSocketAddress address : mergeAddresses) {
+            if (host.random().nextInt(mergingNodeCount) < DIALS_PER_MERGE_ROUND) {
+                dialSeed(address);
+            }
+        }
+        if (remainingMergeRounds > 0 && --remainingMergeRounds == 0) {
+            mergeAddresses.clear();
+        }
+    }
+
     private void dialSeeds(int count) {
         linkedSeeds.values().removeIf(Peer::isClosed);
         List<InetSocketAddress> addresses = seeds.listAddresses();
         for (int remaining = Math.min(count, addresses.size()); remaining > 0; remaining--) {
             nextSeedIndex = (nextSeedIndex + 1) % addresses.size();
-            InetSocketAddress seed = addresses.get(nextSeedIndex);
-            if (findLinkedSeed(seed) instanceof Peer peer) {
-                enterThrough(peer);
-            } else if (dialedSeeds.add(seed)) {
-                dialer.dial(seed, peer -> {
-                    dialedSeeds.remove(seed);
-                    if (peer != null) {
-                        linkedSeeds.put(seed, peer);
-                        enterThrough(peer);
-                    }
-                });
-            }
+            dialSeed(addresses.get(nextSeedIndex));
+        }
+    }
+
+    private void dialSeed(InetSocketAddress seed) {
+        if (findLinkedSeed(seed) instanceof Peer peer) {
+            enterThrough(peer);
+        } else if (dialedSeeds.add(seed)) {
+            dialer.dial(seed, peer -> {
+                dialedSeeds.remove(seed);
+                if (peer != null) {
+                    linkedSeeds.put(seed, peer);
+                    enterThrough(peer);
+                }
+            });
         }
     }
 

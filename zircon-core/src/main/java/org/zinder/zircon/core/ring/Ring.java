@@ -107,6 +107,17 @@ public final class Ring implements RingView {
         ownContact.onPeerChanged(peer);
     }
 
+    /** A new seed may know no running node, so some of these dial it. */
+    public void onSeedsAdded(List<InetSocketAddress> addresses) {
+        if (peers.getRoutingTable().size() > 0) {
+            bootstrap.startMerge(addresses, networkSize.getEstimate());
+        }
+    }
+
+    public void joinThroughFormerSeeds(List<InetSocketAddress> addresses) {
+        bootstrap.startMerge(addresses, 1);
+    }
+
     public void onContactNotice(Peer peer) {
         ownContact.onPeerChanged(peer);
     }

@@ -21,10 +21,15 @@ public final class SeedList {
         this.authoritySeeds = settings.seeds();
     }
 
-    /** Applies the {@code seeds} of a bulletin, unless it has none. */
-    public void replaceSeeds(List<Seed> seeds, TrustPolicy policy) {
+    /** Applies the {@code seeds} of a bulletin, unless it has none. Returns the addresses of those that are new. */
+    public List<InetSocketAddress> replaceSeeds(List<Seed> seeds, TrustPolicy policy) {
+        List<InetSocketAddress> newAddresses = seeds.stream()
+                .filter(seed -> !authoritySeeds.contains(seed))
+                .map(Seed::address)
+                .toList();
         authoritySeeds = seeds.isEmpty() ? authoritySeeds : seeds;
         bulletinPolicy = policy;
+        return newAddresses;
     }
 
     List<Seed> getAuthoritySeeds() {

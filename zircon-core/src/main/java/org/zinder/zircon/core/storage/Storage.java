@@ -151,6 +151,7 @@ public final class Storage {
     public void handleNotice(Peer sender, StorageNotice notice) {
         switch (notice) {
             case StorageNotice.Range(StorageRange range) -> views.onRangeReported(sender, range);
+            case StorageNotice.ChunksLost() -> views.onChunkLossReported(sender);
         }
     }
 

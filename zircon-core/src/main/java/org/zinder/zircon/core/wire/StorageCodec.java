@@ -38,6 +38,7 @@ final class StorageCodec {
     private static final int CUSTODY = 13;
 
     private static final int RANGE = 1;
+    private static final int CHUNKS_LOST = 2;
 
     private StorageCodec() {}
 
@@ -139,6 +140,7 @@ final class StorageCodec {
 
     static WireWriter writeNotice(WireWriter writer, StorageNotice notice) {
         return switch (notice) {
+            case StorageNotice.ChunksLost() -> writer.writeByte(CHUNKS_LOST);
             case StorageNotice.Range(StorageRange range) ->
                 writer.writeByte(RANGE)
                         .writeLong(range.extent().counterclockwise())
@@ -150,6 +152,9 @@ final class StorageCodec {
 
     static StorageNotice readNotice(WireReader reader) {
         int tag = reader.readByte();
+        if (tag == CHUNKS_LOST) {
+            return new StorageNotice.ChunksLost();
+        }
         if (tag != RANGE) {
             throw WireReader.createTagError("storage notice", tag);
         }

@@ -34,8 +34,8 @@ class StorageCodecTest {
 
     @Test
     void everyStorageMessageSurvivesARoundTripWithinTheSizeLimit() {
-        List<Message> messages =
-                new ArrayList<>(List.of(new StorageNotice.Range(new StorageRange(new Extent(3, 4), 5, true))));
+        List<Message> messages = new ArrayList<>(List.of(
+                new StorageNotice.ChunksLost(), new StorageNotice.Range(new StorageRange(new Extent(3, 4), 5, true))));
         Stream.of(
                         new StorageQuery.Store(STAMPED),
                         new StorageQuery.Store(

@@ -57,6 +57,14 @@ public record NodeConfig(
     }
 
     public NodeConfig withAddedSeeds(List<InetSocketAddress> seeds) {
+        return withAddresses(apiAddress, seeds);
+    }
+
+    public NodeConfig withApiPort(int port) {
+        return withAddresses(new InetSocketAddress(apiAddress.getAddress(), port), addedSeeds);
+    }
+
+    private NodeConfig withAddresses(InetSocketAddress apiAddress, List<InetSocketAddress> seeds) {
         return new NodeConfig(
                 dataDirectory,
                 inviteFile,

@@ -161,17 +161,22 @@ public final class Authority {
         return !bulletins.hasCurrentStampKey();
     }
 
+    boolean hasAmbiguousSeeds() {
+        return bulletins.hasAmbiguousSeeds();
+    }
+
     boolean hasCurrentStampKey(Invite invite) {
         return invite.getCredentials().hasStampKey(network.getCurrentStampKey(getBulletin()));
     }
 
-    /** An invite with the identity and home link of {@code outdated}, and the current seeds, bulletin and stamp key. */
+    /** An invite with the identity, home link and former seeds of {@code outdated}, and the current seeds, bulletin and stamp key. */
     Invite renewInvite(Invite outdated) {
         Credentials credentials = outdated.getCredentials();
         return createInvite(credentials.getEncodedCertificate(), outdated.getMember(), credentials.getSigningKey())
                 .withField(
                         InviteField.HOME_LINK,
-                        outdated.findField(InviteField.HOME_LINK).orElse(new byte[0]));
+                        outdated.findField(InviteField.HOME_LINK).orElse(new byte[0]))
+                .withFormerSeeds(outdated.getFormerSeeds());
     }
 
     boolean hasMinted(Invite invite) {

@@ -92,10 +92,14 @@ public final class BulletinIssuer {
     private Result issueWithLock(Changes changes) throws IOException {
         List<InviteRegistry.Entry> entries = registry.listEntries();
         Authority previous = Authority.load(directory);
-        Bulletin content = applyChanges(previous, changes);
+        if (changes.seeds().isEmpty() && previous.hasAmbiguousSeeds()) {
+            throw new InvalidIdentityException("the authority's diverging bulletins list different seeds;"
+                    + " first run 'zircon network bulletin' with a --seed for each seed that stays");
+        }
+        SeedInvites previousSeedInvites = new SeedInvites(previous, directory);
+        Bulletin content = applyChanges(previous, changes).withInitialSeeds(previousSeedInvites.listSeeds(Map.of()));
         SeedInvites seedInvites =
                 new SeedInvites(changes.seeds().isEmpty() ? previous : previous.withSeeds(changes.seeds()), directory);
-        SeedInvites previousSeedInvites = new SeedInvites(previous, directory);
         previousSeedInvites.commitPendingInvites();
         Map<InetSocketAddress, Invite> mintedSeeds = seedInvites.mintMissingInvites(previous.getSeeds(), content);
         SignedBulletin signed = previous.signBulletin(content.withSeeds(seedInvites.listSeeds(mintedSeeds)));
@@ -103,9 +107,14 @@ public final class BulletinIssuer {
 
         // A seed's private key must be on disk before a bulletin names it.
         previousSeedInvites.recordInvites(mintedSeeds);
+        List<InetSocketAddress> formerSeeds = previous.getSeeds().stream()
+                .filter(seed -> !current.getSeeds().contains(seed))
+                .toList();
         List<String> changeNames = new ArrayList<>();
         for (Map.Entry<InetSocketAddress, Invite> minted : mintedSeeds.entrySet()) {
-            current.renewInvite(minted.getValue()).write(seedInvites.getPendingFile(minted.getKey()));
+            current.renewInvite(minted.getValue())
+                    .withFormerSeeds(formerSeeds)
+                    .write(seedInvites.getPendingFile(minted.getKey()));
             changeNames.add(minted.getValue().getMember().id().toString());
         }
         String stampKeyName = "stamp key " + content.stampKeySalt();

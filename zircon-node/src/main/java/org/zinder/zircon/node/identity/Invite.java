@@ -26,6 +26,7 @@ public final class Invite {
     private final SortedMap<Integer, byte[]> fieldsByTag;
 
     private final List<Seed> seeds;
+    private final List<InetSocketAddress> formerSeeds;
 
     Invite(NetworkParameters parameters, Credentials credentials) {
         this(parameters, credentials, new TreeMap<>());
@@ -35,6 +36,9 @@ public final class Invite {
         this.parameters = parameters;
         this.credentials = credentials;
         this.fieldsByTag = fieldsByTag;
+        this.formerSeeds = fieldsByTag.get(InviteField.FORMER_SEEDS.getTag()) instanceof byte[] encoded
+                ? NetworkParameters.read(ByteBuffer.wrap(encoded)).seeds()
+                : List.of();
         this.seeds = SeedIdentities.decode(
                 parameters.seeds(), fieldsByTag.getOrDefault(InviteField.SEED_IDENTITIES.getTag(), new byte[0]));
     }
@@ -78,6 +82,17 @@ public final class Invite {
     /** The seeds of {@link #getSeeds}, with the identities that the authority knew. */
     public List<Seed> getSeedsWithIdentities() {
         return seeds;
+    }
+
+    /** The seeds through which a new seed finds the running network, since the others may be as new as it is. */
+    public List<InetSocketAddress> getFormerSeeds() {
+        return formerSeeds;
+    }
+
+    Invite withFormerSeeds(List<InetSocketAddress> addresses) {
+        return withField(
+                InviteField.FORMER_SEEDS,
+                addresses.isEmpty() ? new byte[0] : new NetworkParameters(addresses, getReplicaCount()).encode());
     }
 
     /** The link at which the member starts to browse. A volunteer has none. */

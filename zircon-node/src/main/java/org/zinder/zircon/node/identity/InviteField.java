@@ -6,7 +6,9 @@ public enum InviteField {
     SEED_IDENTITIES(2),
     /** The signed bulletin that was the newest when the authority wrote the invite. */
     BULLETIN(3),
-    HOME_LINK(4);
+    HOME_LINK(4),
+    /** The seeds that a new seed's bulletin removed. */
+    FORMER_SEEDS(5);
 
     private final int tag;
 

@@ -107,7 +107,12 @@ public final class InviteRegistry {
     public Entry resolveEntry(String fileOrId) throws IOException {
         Path file = Path.of(fileOrId);
         if (SmallFiles.isPresent(file)) {
-            return readEntry(file, Authority.load(directory));
+            Authority authority = Authority.load(directory);
+            Entry entry = readEntry(file, authority);
+            if (authority.getBulletin().isRevoked(entry.id())) {
+                new SeedInvites(authority, directory).rejectOutdatedFile(file);
+            }
+            return entry;
         }
         String prefix = fileOrId.strip().toLowerCase(Locale.ROOT);
         if (!ID_PREFIX.matcher(prefix).matches()) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.zinder.zircon.core.model.Color;
 
@@ -47,6 +48,12 @@ record NetworkParameters(List<InetSocketAddress> seeds, int replicaCount) {
             Fields.writeLengthPrefixed(buffer, seed.getHostString().getBytes(UTF_8));
             buffer.putShort((short) seed.getPort());
         }
+    }
+
+    byte[] encode() {
+        ByteBuffer buffer = ByteBuffer.allocate(2 + seeds.size() * (MAX_HOST_BYTES + 2 * Short.BYTES));
+        write(buffer);
+        return Arrays.copyOf(buffer.array(), buffer.position());
     }
 
     private static InetSocketAddress normalizeSeed(InetSocketAddress seed) {

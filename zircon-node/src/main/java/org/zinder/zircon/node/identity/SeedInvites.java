@@ -77,7 +77,7 @@ public final class SeedInvites {
         return SeedIdentities.encode(listSeeds(Map.of()));
     }
 
-    /** The invites in the directory, also those of former seeds. */
+    /** The invites in the directory, also those of former seeds, and then those that the bulletin names. */
     List<InviteRegistry.Entry> listEntries() throws IOException {
         Map<Path, String> labelsByFile = new HashMap<>();
         authority.getSeeds().forEach(seed -> labelsByFile.put(getFile(seed), createLabel(seed)));
@@ -87,7 +87,27 @@ public final class SeedInvites {
             entries.add(
                     new InviteRegistry.Entry(entry.id(), entry.role(), labelsByFile.getOrDefault(file, "former seed")));
         }
+        for (Seed seed : authority.getBulletin().seeds()) {
+            if (seed.identity() instanceof Seed.Identity identity) {
+                entries.add(new InviteRegistry.Entry(identity.id(), Role.VOLUNTEER, createLabel(seed.address())));
+            }
+        }
         return entries;
+    }
+
+    /** Throws if {@code file} is a seed's, but the seed runs with a successor that this directory lacks, as after a restore. */
+    void rejectOutdatedFile(Path file) throws IOException {
+        for (Seed seed : authority.getBulletin().seeds()) {
+            Path seedFile = getFile(seed.address());
+            if (seed.identity() instanceof Seed.Identity identity
+                    && Files.exists(seedFile)
+                    && Files.isSameFile(seedFile, file)
+                    && Files.notExists(getPendingFile(seed.address()))
+                    && !readIdentity(file).equals(identity)) {
+                throw new InvalidIdentityException(file + " is already revoked, and " + createLabel(seed.address())
+                        + " has a later invite; revoke that by its id, " + identity.id());
+            }
+        }
     }
 
     /** Adds the present invites and {@code minted} to the registry, which remembers them when their files are replaced. */

@@ -14,6 +14,7 @@ import org.zinder.zircon.core.ProtocolNode;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ApiEndpoint;
@@ -94,6 +95,10 @@ public final class ZirconNode implements AutoCloseable {
             startNanos = loop.getNanoTime();
             invite.findSignedBulletin().ifPresent(protocol::offerBulletin);
             protocol.start();
+            if (!(stateStore.load() instanceof StateStore.SavedState saved)
+                    || saved.knownPeers().isEmpty()) {
+                protocol.joinThroughFormerSeeds(invite.getFormerSeeds());
+            }
             if (role == Role.READER && files.sharedColor() instanceof SharedColor sharedColor) {
                 sharedColor.watchForConflict(loop, threads.getDiskExecutor(), protocol::markColorConflict);
             }

@@ -93,6 +93,46 @@ class AuthorityRecoveryTest {
     }
 
     @Test
+    void mergeKeepsASeedRemovalIfTheBackupPrecedesTheFirstBulletin() throws IOException {
+        createConflict(ONLY_NEW_SEED, NEW_STAMP_KEY);
+
+        assertThat(issueBulletin(NO_CHANGES).bulletin().content().seeds())
+                .extracting(Seed::address)
+                .containsExactly(NEW_SEED);
+    }
+
+    @Test
+    void mergeNeedsTheSeedsIfBothSidesChangedSettings() throws IOException {
+        createConflict(ONLY_NEW_SEED, new Changes(List.of(), false, List.of(), 500));
+
+        assertThatThrownBy(() -> issueBulletin(NO_CHANGES)).hasMessageContaining("--seed");
+        assertThat(issueBulletin(ONLY_NEW_SEED).bulletin().content().seeds()).hasSize(1);
+    }
+
+    @Test
+    void seedThatWasReplacedAfterTheBackupIsRevokedByItsId() throws IOException {
+        Path seedFile = seedInvites.getFile(SEEDS.getFirst());
+        Invite predecessor = Invite.read(seedFile);
+        revokeInvites(List.of(seedFile));
+        Member running = Invite.read(seedFile).getMember();
+        predecessor.write(seedFile);
+        Files.delete(directory.resolve("invites.tsv"));
+
+        assertThatThrownBy(() -> revokeInvites(List.of(seedFile)))
+                .hasMessageContaining(running.id().toString());
+        Result result = issuer.revokeInvites(List.of(running.id().toString()), _ -> {});
+        assertThat(result.bulletin().content().isRevoked(running.id())).isTrue();
+    }
+
+    @Test
+    void onlyTheInviteOfANewSeedNamesTheFormerSeeds() throws IOException {
+        issueBulletin(ONLY_NEW_SEED);
+
+        assertThat(Invite.read(seedInvites.getFile(NEW_SEED)).getFormerSeeds()).isEqualTo(SEEDS);
+        assertThat(Invite.read(createPublisher()).getFormerSeeds()).isEmpty();
+    }
+
+    @Test
     void repeatOfAnInterruptedSeedRevocationRevokesOnlyTheRunningInvite() throws IOException {
         Path seedFile = seedInvites.getFile(SEEDS.getFirst());
         Member running = Invite.read(seedFile).getMember();
@@ -187,6 +227,15 @@ class AuthorityRecoveryTest {
 
         assertThat(Authority.load(directory).hasCurrentStampKey(Invite.read(task.get())))
                 .isTrue();
+    }
+
+    /** Gives the authority two diverging first bulletins. */
+    private void createConflict(Changes lost, Changes restored) throws IOException {
+        BulletinSet announced = BulletinSet.of(issueBulletin(lost).bulletin());
+        Files.delete(bulletinFile);
+        BulletinSet ofNode =
+                announced.mergeWith(BulletinSet.of(issueBulletin(restored).bulletin()));
+        BulletinFile.write(bulletinFile, Objects.requireNonNull(ofNode.encode()));
     }
 
     private List<Color> readSeedColors() throws IOException {

@@ -167,6 +167,38 @@ class BulletinTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void newSeedsThatKnowOnlyEachOtherJoinTheNetwork(boolean isAnnounced) {
+        try (SimulatedNetwork network = Networks.startNetwork(6, NetworkProfile.REFERENCE, 48)) {
+            SimulatedNode announcer = network.getNodes().getFirst();
+            List<SimulatedNode> newSeeds =
+                    List.of(network.createNode(Role.VOLUNTEER), network.createNode(Role.VOLUNTEER));
+            Opaque bulletin = signBulletin(Bulletin.INITIAL
+                    .createSuccessor()
+                    .withSeeds(newSeeds.stream()
+                            .map(node -> new Seed(node.getAddress(), Seed.Identity.of(node.getMember())))
+                            .toList()));
+            for (SimulatedNode seed : newSeeds) {
+                seed.setIdentifiedSeeds(newSeeds);
+                seed.start();
+                seed.getProtocolNode().offerBulletin(bulletin);
+            }
+            network.runFor(Duration.ofMinutes(20));
+
+            if (isAnnounced) {
+                announcer.getProtocolNode().announceBulletin(bulletin);
+            } else {
+                newSeeds.forEach(
+                        seed -> seed.getProtocolNode().joinThroughFormerSeeds(List.of(announcer.getAddress())));
+            }
+            network.runFor(Duration.ofSeconds(20));
+
+            assertThat(newSeeds)
+                    .allMatch(seed -> Networks.getStatus(seed).links().ring() >= 16);
+        }
+    }
+
     /** For a minute, the others send nothing but the bulletin to {@code revoked}. */
     private static void assertRefused(SimulatedNetwork network, List<SimulatedNode> revoked) {
         List<Message> received = new ArrayList<>();

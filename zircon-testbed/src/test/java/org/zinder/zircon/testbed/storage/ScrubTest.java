@@ -7,6 +7,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
@@ -43,6 +44,18 @@ class ScrubTest {
         archive.network.runFor(Duration.ofMinutes(31));
 
         assertThat(store.getCorruptSlotCount()).isZero();
+        assertThat(archive.runUntilReplicated(Duration.ofMinutes(3))).isTrue();
+    }
+
+    @Test
+    void droppedCopyIsReplacedAlthoughCloserNodesHaveJoined() {
+        archive.network.addNodes(12, Role.VOLUNTEER);
+        archive.network.runFor(Duration.ofMinutes(6));
+        assertThat(archive.getMinCopyCount()).isEqualTo(Archive.REPLICA_COUNT);
+
+        archive.keys.stream().filter(store::hasChunk).forEach(store::corruptChunk);
+        archive.fetchSavedChunks(archive.network.getNodes(), 2);
+
         assertThat(archive.runUntilReplicated(Duration.ofMinutes(3))).isTrue();
     }
 
