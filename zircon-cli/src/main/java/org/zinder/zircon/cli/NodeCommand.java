@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigKey;
 import org.zinder.zircon.node.config.ConfigLoader;
+import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.runtime.StatusLog;
 import org.zinder.zircon.node.runtime.ZirconNode;
 import picocli.CommandLine.Command;

@@ -24,13 +24,18 @@ final class RangeController {
     private static final int MAX_CONSECUTIVE_WRITE_FAILURES = 8;
     private static final Duration ADJUST_DELAY = Duration.ofSeconds(1);
 
+    /** A node that declines keys receives no write that would show it new space. */
+    private static final Duration CAPACITY_POLL_INTERVAL = Duration.ofSeconds(20);
+
     private final RepairContext context;
     private final KeyCounter counter;
     private final Runnable adjustListener;
     private final Alarm adjustAlarm;
+    private final Alarm capacityAlarm;
     private final Backoff suspensionBackoff;
     private long radius = StorageRange.UNLIMITED_RADIUS;
     private long storedRadius;
+    private long advertisedCapacityBytes;
     private long nextWideningNanos;
     private long pullCostBytes = Chunk.SIZE_BYTES;
     private int writeFailureCount;
@@ -45,6 +50,7 @@ final class RangeController {
                 new KeyCounter(context.getStore(), context.getView().getSelf().getLocation());
         this.adjustListener = adjustListener;
         this.adjustAlarm = context.createAlarm(this::adjustRadius);
+        this.capacityAlarm = context.createAlarm(this::pollCapacity);
         this.suspensionBackoff = new Backoff(
                 Duration.ofSeconds(10), Duration.ofMinutes(10), context.host().random());
     }
@@ -188,8 +194,24 @@ final class RangeController {
                 && (hasCapacity || context.getFillLevel() <= FillLevels.PULL_RESUME);
     }
 
+    private void pollCapacity() {
+        if (context.getStore().getCapacityBytes() > advertisedCapacityBytes) {
+            adjustRadius();
+        } else {
+            scheduleCapacityPoll();
+        }
+    }
+
+    private void scheduleCapacityPoll() {
+        if (!hasCapacity || radius != StorageRange.UNLIMITED_RADIUS) {
+            capacityAlarm.runWithin(CAPACITY_POLL_INTERVAL);
+        }
+    }
+
     private void advertiseState() {
         hasCapacity = checkCapacity();
+        advertisedCapacityBytes = context.getStore().getCapacityBytes();
+        scheduleCapacityPoll();
         context.views()
                 .setStoreState(
                         suspended

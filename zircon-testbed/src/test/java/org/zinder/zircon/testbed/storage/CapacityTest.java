@@ -75,6 +75,23 @@ class CapacityTest {
 
     /** The nodes of the small color fill up first, and cannot evict until the other colors have pulled their copies. */
     @Test
+    void fullNodeUsesFreedSpaceWithinAMinute() {
+        try (Archive archive = new Archive(1, 20)) {
+            archive.preloadChunks(300);
+            SimulatedNode node = archive.network.getNodes().getLast();
+            setQuota(List.of(node), node.getChunkStore().getChunkCount());
+            node.restart();
+            archive.network.runFor(Duration.ofMinutes(7));
+            assertThat(listStatuses(archive).getLast().full()).isTrue();
+
+            setQuota(List.of(node), 10_000);
+            archive.network.runFor(Duration.ofMinutes(1));
+
+            assertThat(listStatuses(archive).getLast().full()).isFalse();
+        }
+    }
+
+    @Test
     void networkIsNotCalledFullWhileEvictionsWaitForRepair() {
         try (Archive archive = new Archive(3, 40)) {
             for (SimulatedNode node : archive.network.getNodes()) {

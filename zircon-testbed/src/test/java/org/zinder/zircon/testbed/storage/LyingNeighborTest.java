@@ -12,21 +12,29 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageAnswer.Comparison;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.model.StorageRange;
 import org.zinder.zircon.testbed.audit.ForwardingCryptography;
+import org.zinder.zircon.testbed.audit.HostTap;
+import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
@@ -96,6 +104,56 @@ class LyingNeighborTest {
             assertThat(archive.network.fetch(nodes.get(0), archive.createChunk().getKey()))
                     .isEqualTo(FetchResult.NOT_FOUND);
             assertThat(archive.sumCounter("repair_pull_failures")).isLessThan(2000);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "repair waits for a node that advertises space and never pulls",
+            withExceptions = AssertionError.class)
+    void keysAreRepairedAlthoughTheSelectedNodeNeverPulls() {
+        try (Archive archive = new Archive(1, 20)) {
+            archive.preloadChunks(50);
+            SimulatedNode liar = archive.network.getNodes().getLast();
+            liar.getChunkStore().wipeChunks();
+            liar.getChunkStore().setCapacityBytes(0);
+            liar.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
+                @Override
+                public Message onSend(Link link, Message message) {
+                    return message instanceof StorageNotice.Range
+                            ? new StorageNotice.Range(
+                                    new StorageRange(Extent.WHOLE_RING, StorageRange.UNLIMITED_RADIUS, true))
+                            : message;
+                }
+
+                @Override
+                public void onReceive(Link link, Message message, Link.Listener protocol) {
+                    protocol.onMessage(message);
+                }
+            }));
+            liar.restart();
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(10))).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an insert counts a copy that its replica only claims",
+            withExceptions = AssertionError.class)
+    void acknowledgedInsertHasKCopiesAlthoughAReplicaLies() {
+        try (Archive archive = new Archive(1, 20)) {
+            SimulatedNode liar = archive.network.getNodes().getLast();
+            liar.getChunkStore().setFailingWrites(true);
+            ByzantineStorageNode.install(
+                    liar, (query, honest) -> query instanceof StorageQuery.Store ? new StorageAnswer.Stored() : honest);
+            archive.network.runFor(Duration.ofMinutes(2));
+
+            for (int count = 0; count < 10; count++) {
+                archive.insertChunk(archive.network.getNodes().getFirst());
+            }
+
+            assertThat(archive.getMinCopyCount()).isGreaterThanOrEqualTo(Archive.REPLICA_COUNT);
         }
     }
 

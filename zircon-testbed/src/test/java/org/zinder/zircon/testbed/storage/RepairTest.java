@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageQuery;
@@ -23,6 +25,24 @@ import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 class RepairTest {
+    @Test
+    @ExpectedToFail(
+            value = "with 8 replicas a fifth of the nodes can hold all copies",
+            withExceptions = AssertionError.class)
+    void chunkWithEightReplicasOutlastsTheLossOfAFifth() {
+        try (Archive archive = new Archive(
+                1,
+                50,
+                network -> network.setSettingsOperator(
+                        settings -> new NodeSettings(settings.self(), settings.seeds(), 8)))) {
+            archive.insertChunk(archive.drawNode());
+
+            archive.listHolders(archive.keys.getFirst()).stream().limit(10).forEach(SimulatedNode::crash);
+
+            assertThat(archive.getMinCopyCount()).isPositive();
+        }
+    }
+
     @Test
     void replicaCountIsRestoredAfterTheLossOfAFifth() {
         try (Archive archive = new Archive(1, 100)) {

@@ -1,0 +1,13 @@
+# Some keys stay one copy short (open)
+
+**Found by** the simulations of [lying neighbors](../docs/storage.md#one-lying-neighbor) and of [unequal quotas](unequal-quotas.md).
+
+| Symptom | Cause | Possible fix, not attempted |
+|---|---|---|
+| An acknowledged insert has 11 copies | `Stored` is a claim without a proof. | Read the copy back. A replica could still delete it afterwards. |
+| Keys stay at 11 copies beside a node that advertises space and never pulls | All neighbors select that node, and none has a timeout for it. | Exclude a selected node that has not pulled for two reconciliations. |
+| Under churn, 37 of 40,000 keys were short for over two hours | Unknown | |
+| A node that restarts often scrubs only part of its store in 30 days | The cursor starts at a random key. | Save the cursor. |
+
+**Tests.** `LyingNeighborTest.acknowledgedInsertHasKCopiesAlthoughAReplicaLies` and `keysAreRepairedAlthoughTheSelectedNodeNeverPulls` are
+expected to fail. The last two rows have no test.
