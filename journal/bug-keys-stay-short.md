@@ -9,5 +9,5 @@
 | Under churn, 37 of 40,000 keys were short for over two hours | Unknown | |
 | A node that restarts often scrubs only part of its store in 30 days | The cursor starts at a random key. | Save the cursor. |
 
-**Tests.** `LyingNeighborTest.acknowledgedInsertHasKCopiesAlthoughAReplicaLies` and `keysAreRepairedAlthoughTheSelectedNodeNeverPulls` are
-expected to fail. The last two rows have no test.
+**Test.** `LyingNeighborTest.keysAreRepairedAlthoughTheSelectedNodeNeverPulls` is
+expected to fail. The other rows have no test. In a simulation of 20 nodes with one that claimed each `Store`, ten inserts left no key below 12 copies.

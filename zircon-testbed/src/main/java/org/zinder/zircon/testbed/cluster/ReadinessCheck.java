@@ -135,6 +135,9 @@ record ReadinessCheck(ClusterDirectory directory, Consumer<String> progress) {
                     clients.getChunk(node, NodeClients.computeKey(chunk)).statusCode();
             return fetchStatus == 200 || fetchStatus == 404;
         }
+        if (insertStatus == 403) {
+            throw new IllegalStateException(node + " may not publish; see " + node.logFile());
+        }
         if (insertStatus != 201) {
             return false;
         }
