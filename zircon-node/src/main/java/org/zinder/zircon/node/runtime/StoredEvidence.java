@@ -15,8 +15,8 @@ record StoredEvidence(
         int epoch,
         List<StoredContact> voters,
         List<StoredContact> recentMembers,
-        List<Arc> custodyArcs,
-        List<Arc> recentArcs,
+        List<StoredArc> custodyArcs,
+        List<StoredArc> recentArcs,
         List<Long> missingLocations,
         Extent retainedExtent,
         boolean adopting) {
@@ -28,8 +28,8 @@ record StoredEvidence(
                 roster.epoch(),
                 roster.voters().stream().map(StoredContact::from).toList(),
                 roster.recentMembers().stream().map(StoredContact::from).toList(),
-                custody.arcs(),
-                custody.recentArcs(),
+                custody.arcs().stream().map(StoredArc::from).toList(),
+                custody.recentArcs().stream().map(StoredArc::from).toList(),
                 custody.missingLocations(),
                 custody.retainedExtent(),
                 custody.adopting());
@@ -45,6 +45,22 @@ record StoredEvidence(
                         requireNonNegative("epoch", epoch),
                         voters.stream().map(StoredContact::toContact).toList(),
                         recentMembers.stream().map(StoredContact::toContact).toList()),
-                new SavedEvidence.Custody(custodyArcs, recentArcs, missingLocations, retainedExtent, adopting));
+                new SavedEvidence.Custody(
+                        custodyArcs.stream().map(StoredArc::toArc).toList(),
+                        recentArcs.stream().map(StoredArc::toArc).toList(),
+                        missingLocations,
+                        retainedExtent,
+                        adopting));
+    }
+
+    /** Jackson would also write the getters of an {@link Arc}. */
+    record StoredArc(long start, long span) {
+        static StoredArc from(Arc arc) {
+            return new StoredArc(arc.start(), arc.span());
+        }
+
+        Arc toArc() {
+            return new Arc(start, span);
+        }
     }
 }
