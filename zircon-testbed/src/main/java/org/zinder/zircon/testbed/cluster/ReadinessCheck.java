@@ -1,6 +1,7 @@
 package org.zinder.zircon.testbed.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Arrays;
@@ -136,7 +137,7 @@ record ReadinessCheck(ClusterDirectory directory, Consumer<String> progress) {
             return fetchStatus == 200 || fetchStatus == 404;
         }
         if (insertStatus == 403) {
-            throw new IllegalStateException(node + " may not publish; see " + node.logFile());
+            throw new UncheckedIOException(new IOException(node + " may not publish; see " + node.logFile()));
         }
         if (insertStatus != 201) {
             return false;
