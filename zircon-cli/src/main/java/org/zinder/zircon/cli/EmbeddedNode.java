@@ -29,7 +29,7 @@ final class EmbeddedNode {
                 + (dataDirectory == null ? "" : " and " + new DataDirectory(dataDirectory).getStateFile());
         ZirconNode node = dataDirectory == null
                 ? startReader(inviteFile, stateDirectory, addedSeeds)
-                : ZirconNode.start(
+                : ZirconNode.startEmbedded(
                         NodeConfig.createEphemeral(dataDirectory, inviteFile).withAddedSeeds(addedSeeds));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
         waitForFirstTunnel(node, statePaths);

@@ -57,7 +57,9 @@ abstract class ReadCommand extends TransferCommand {
         Path selectedPath = dataDirectory.path != null
                 ? dataDirectory.path
                 : DataDirectory.findConfiguredPath().orElse(null);
-        if (selectedPath != null && dataDirectory.findEndpoint().isPresent()) {
+        if (selectedPath != null
+                && dataDirectory.findEndpoint().isPresent()
+                && !new DataDirectory(selectedPath).hasEmbeddedNode()) {
             // A node of another network would answer not-found.
             new DataDirectory(selectedPath).checkInvite(invite);
             return dataDirectory.connectToUsableNode();

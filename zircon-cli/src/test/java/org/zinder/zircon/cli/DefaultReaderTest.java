@@ -84,6 +84,28 @@ class DefaultReaderTest {
         assertOnlyStateRemains(link);
     }
 
+    @Test
+    void commandOutlivesAnEarlierOneOnTheSameDataDirectory() throws Exception {
+        startNetwork();
+        // More than the pipe and the sockets buffer.
+        byte[] content = new byte[12_000_000];
+        Files.write(directory.resolve("input"), content);
+        String link = startCommand(List.of("put", "input", "--data-dir=node-0"))
+                .inputReader()
+                .readLine();
+        Process first = startReader("open", link, "--no-browser", "--data-dir=reader");
+        assertThat(first.inputReader().readLine()).isNotNull();
+        Process second = startReader("get", link, "-o", "-", "--data-dir=reader");
+        assertThat(second.getInputStream().read()).isZero();
+
+        first.destroyForcibly().waitFor();
+
+        assertThat(second.getInputStream().readAllBytes().length).isEqualTo(content.length - 1);
+        assertThat(second.waitFor()).isZero();
+        assertThat(listContactedMembers().stream().map(Member::color).distinct())
+                .hasSize(1);
+    }
+
     /** Six independent draws of a seed would agree once in 1,024 runs. */
     @Test
     void dataDirectoriesAndNewInvitesKeepTheColor() throws Exception {

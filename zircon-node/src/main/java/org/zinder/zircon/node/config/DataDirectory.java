@@ -56,6 +56,11 @@ public record DataDirectory(Path path) {
         return Optional.of(new ApiEndpoint(URI.create(url.get()), token, true));
     }
 
+    /** Whether the node on this directory belongs to another command, and ends with it. */
+    public boolean hasEmbeddedNode() throws IOException {
+        return DirectoryLock.isHeldByEmbeddedNode(path);
+    }
+
     /** Returns empty if the file is missing or damaged. */
     Optional<String> findApiToken() throws IOException {
         return SmallFiles.readIfPresent(getApiTokenFile()).map(String::strip).filter(API_TOKEN.asMatchPredicate());

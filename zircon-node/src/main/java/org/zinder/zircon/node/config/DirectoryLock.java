@@ -20,6 +20,7 @@ final class DirectoryLock implements Closeable {
     static final String FILE_NAME = "lock";
     private static final long OWNER_OFFSET = 0;
     private static final long PROBE_OFFSET = 1;
+    private static final long EMBEDDED_OFFSET = 2;
 
     /** Closing any descriptor of a file drops the process's POSIX locks on it, so a held file is never opened again. */
     private static final Set<Path> heldFiles = new HashSet<>();
@@ -33,13 +34,16 @@ final class DirectoryLock implements Closeable {
     }
 
     /** On a read-only file system the lock is shared: it excludes only a node that can write, and probes miss it. */
-    static DirectoryLock acquire(Path directory) throws IOException {
+    static DirectoryLock acquire(Path directory, boolean isEmbedded) throws IOException {
         Path file = directory.toRealPath().resolve(FILE_NAME);
         synchronized (heldFiles) {
             if (!heldFiles.contains(file)) {
                 LockableFile lockFile = LockableFile.open(file);
                 FileChannel channel = lockFile.getChannel();
                 if (channel.tryLock(OWNER_OFFSET, 1, lockFile.isReadOnly()) != null) {
+                    if (isEmbedded) {
+                        channel.lock(EMBEDDED_OFFSET, 1, lockFile.isReadOnly());
+                    }
                     channel.lock(PROBE_OFFSET, 1, lockFile.isReadOnly());
                     heldFiles.add(file);
                     return new DirectoryLock(file, lockFile);
@@ -52,6 +56,15 @@ final class DirectoryLock implements Closeable {
     }
 
     static boolean isHeld(Path directory) throws IOException {
+        return isByteLocked(directory, PROBE_OFFSET);
+    }
+
+    /** Whether another process holds the lock, for a node that ends with its command. */
+    static boolean isHeldByEmbeddedNode(Path directory) throws IOException {
+        return isByteLocked(directory, EMBEDDED_OFFSET);
+    }
+
+    private static boolean isByteLocked(Path directory, long offset) throws IOException {
         FileErrors.requireDirectoryOrAbsent(directory);
         if (!SmallFiles.isPresent(directory.resolve(FILE_NAME))) {
             return false;
@@ -59,10 +72,10 @@ final class DirectoryLock implements Closeable {
         Path file = directory.toRealPath().resolve(FILE_NAME);
         synchronized (heldFiles) {
             if (heldFiles.contains(file)) {
-                return true;
+                return offset == PROBE_OFFSET;
             }
             try (FileChannel channel = FileChannel.open(file, READ)) {
-                return channel.tryLock(PROBE_OFFSET, 1, true) == null;
+                return channel.tryLock(offset, 1, true) == null;
             }
         }
     }

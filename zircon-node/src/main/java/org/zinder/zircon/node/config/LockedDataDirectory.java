@@ -43,7 +43,7 @@ public final class LockedDataDirectory implements Closeable {
 
     /** Calls {@link #acquire} and {@link #saveSettings}, with no options to save. */
     public static LockedDataDirectory open(Path path, @Nullable Path inviteFile) throws IOException {
-        LockedDataDirectory directory = acquire(path, inviteFile);
+        LockedDataDirectory directory = acquire(path, inviteFile, false);
         try {
             directory.saveSettings(null);
             return directory;
@@ -57,8 +57,10 @@ public final class LockedDataDirectory implements Closeable {
      * Locks {@code path}, creating it on the first start. Nothing is created if the invite is invalid.
      *
      * @param inviteFile null to use the directory's copy
+     * @param isEmbedded whether the node ends with its command; see {@link DataDirectory#hasEmbeddedNode}
      */
-    public static LockedDataDirectory acquire(Path path, @Nullable Path inviteFile) throws IOException {
+    public static LockedDataDirectory acquire(Path path, @Nullable Path inviteFile, boolean isEmbedded)
+            throws IOException {
         DataDirectory layout = new DataDirectory(path);
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new ConfigException("data directory " + path + " is a file; choose another --data-dir");
@@ -69,7 +71,7 @@ public final class LockedDataDirectory implements Closeable {
         Invite invite = Invite.read(inviteFile != null ? inviteFile : layout.getInviteFile());
         PrivateFiles.createDirectories(path);
         restrictIfEmpty(path);
-        DirectoryLock lock = DirectoryLock.acquire(path);
+        DirectoryLock lock = DirectoryLock.acquire(path, isEmbedded);
         try {
             return new LockedDataDirectory(layout, lock, invite);
         } catch (IOException | RuntimeException exception) {

@@ -12,6 +12,7 @@ import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.ConfigLoader;
+import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.LockedDataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.config.SystemPaths;
@@ -44,13 +45,19 @@ record NodeFiles(
 
     static NodeFiles openDataDirectory(NodeConfig config, Executor diskExecutor, ResourceStack resources)
             throws IOException {
-        return openDirectory(config, diskExecutor, resources, null, null);
+        return openDirectory(config, diskExecutor, resources, null, null, false);
     }
 
     /** Like {@link #openDataDirectory}, but shares the color with the user's other readers, and saves the options of {@code loader}. */
     static Opener createUserOpener(@Nullable ConfigLoader loader) {
         return (config, diskExecutor, resources) ->
-                openDirectory(config, diskExecutor, resources, SystemPaths.getReaderStateDirectory(), loader);
+                openDirectory(config, diskExecutor, resources, SystemPaths.getReaderStateDirectory(), loader, false);
+    }
+
+    /** Like {@link #createUserOpener}, for a node that ends with its command. */
+    static NodeFiles openEmbeddedDirectory(NodeConfig config, Executor diskExecutor, ResourceStack resources)
+            throws IOException {
+        return openDirectory(config, diskExecutor, resources, SystemPaths.getReaderStateDirectory(), null, true);
     }
 
     private static NodeFiles openDirectory(
@@ -58,10 +65,11 @@ record NodeFiles(
             Executor diskExecutor,
             ResourceStack resources,
             @Nullable Path readerStateDirectory,
-            @Nullable ConfigLoader loader)
+            @Nullable ConfigLoader loader,
+            boolean isEmbedded)
             throws IOException {
         LockedDataDirectory directory =
-                resources.push(LockedDataDirectory.acquire(config.dataDirectory(), config.inviteFile()));
+                resources.push(LockedDataDirectory.acquire(config.dataDirectory(), config.inviteFile(), isEmbedded));
         Path stateFile = directory.getLayout().getStateFile();
         StateStore.SavedState initialState = FileStateStore.readStateIfPresent(stateFile);
         SharedColor sharedColor = readerStateDirectory == null
@@ -96,11 +104,39 @@ record NodeFiles(
             throw new IllegalArgumentException(config.inviteFile() + " is not a reader invite");
         }
         SharedStateFile stateFile = resources.push(new SharedStateFile(config.dataDirectory(), invite));
+        return createWithMemoryToken(
+                invite,
+                resources.push(stateFile.openStore(diskExecutor)),
+                new SharedColor(config.dataDirectory(), invite));
+    }
+
+    /** Reads the color and guards of a data directory that another command owns, and writes nothing to it. */
+    static NodeFiles openStateSnapshot(NodeConfig config, Executor diskExecutor, ResourceStack resources)
+            throws IOException {
+        DataDirectory directory = new DataDirectory(config.dataDirectory());
+        Invite invite = Invite.read(Objects.requireNonNull(config.inviteFile()));
+        directory.checkInvite(invite);
+        SharedColor sharedColor = resources.push(new SharedColor(SystemPaths.getReaderStateDirectory(), invite));
+        Path stateFile = directory.getStateFile();
+        FileStateStore stateStore = new FileStateStore(
+                stateFile,
+                diskExecutor,
+                sharedColor::recordState,
+                sharedColor.adoptColor(FileStateStore.readState(stateFile)));
+        return createWithMemoryToken(invite, resources.push(stateStore), sharedColor);
+    }
+
+    static boolean hasSavedGuards(DataDirectory directory) throws IOException {
+        return FileStateStore.readStateIfPresent(directory.getStateFile()) instanceof StateStore.SavedState state
+                && !state.guards().isEmpty();
+    }
+
+    private static NodeFiles createWithMemoryToken(Invite invite, FileStateStore stateStore, SharedColor sharedColor) {
         String token = ApiEndpoint.generateToken();
         return new NodeFiles(
                 invite,
-                resources.push(stateFile.openStore(diskExecutor)),
-                new SharedColor(config.dataDirectory(), invite),
+                stateStore,
+                sharedColor,
                 token,
                 address -> ApiEndpoint.create(address, token),
                 () -> {},

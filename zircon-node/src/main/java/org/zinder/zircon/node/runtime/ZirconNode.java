@@ -35,6 +35,8 @@ import org.zinder.zircon.node.transport.TransportStatistics;
 /** A running node. All methods are thread-safe; {@code start} and {@code close} must not run on an event loop. */
 public final class ZirconNode implements AutoCloseable {
     private static final long MAX_NATIVE_BYTES = 256 << 20;
+    private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration STATE_TIMEOUT = Duration.ofMinutes(1);
 
     private final ResourceStack resources;
     private final NodeLoop loop;
@@ -117,25 +119,46 @@ public final class ZirconNode implements AutoCloseable {
 
     /** Starts a node on its own threads. If the start succeeds, it saves the options of {@code loader} with the invite. */
     public static ZirconNode start(NodeConfig config, @Nullable ConfigLoader loader) throws IOException {
-        ResourceStack resources = new ResourceStack();
-        return start(
-                config,
-                NodeFiles.createUserOpener(loader),
-                resources.push(new NodeThreads(1)),
-                NodeHooks.NONE,
-                resources);
+        return startOnOwnThreads(config, NodeFiles.createUserOpener(loader));
+    }
+
+    /**
+     * Starts a reader that ends with its command. If the node of another command has the data directory, waits until that
+     * has saved guards, and starts with the same ones.
+     */
+    public static ZirconNode startEmbedded(NodeConfig config) throws IOException, InterruptedException {
+        DataDirectory directory = new DataDirectory(config.dataDirectory());
+        for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < STATE_TIMEOUT.toNanos(); ) {
+            if (!directory.hasEmbeddedNode()) {
+                try {
+                    return startOnOwnThreads(config, NodeFiles::openEmbeddedDirectory);
+                } catch (IOException exception) {
+                    // A command that started at the same time may have won the lock.
+                    Thread.sleep(STATE_POLL_INTERVAL);
+                    if (!directory.hasEmbeddedNode()) {
+                        throw exception;
+                    }
+                }
+            } else if (NodeFiles.hasSavedGuards(directory)) {
+                return startOnOwnThreads(config, NodeFiles::openStateSnapshot);
+            }
+            Thread.sleep(STATE_POLL_INTERVAL);
+        }
+        throw new IOException("another zircon command on data directory " + directory.path() + " has not joined within "
+                + STATE_TIMEOUT.toSeconds() + " s; end that command");
     }
 
     /** Starts a reader without a data directory. It keeps its color and guards in {@code stateDirectory}, which other processes may share. */
     public static ZirconNode startReader(Path inviteFile, Path stateDirectory, List<InetSocketAddress> addedSeeds)
             throws IOException {
-        ResourceStack resources = new ResourceStack();
-        return start(
+        return startOnOwnThreads(
                 NodeConfig.createEphemeral(stateDirectory, inviteFile).withAddedSeeds(addedSeeds),
-                NodeFiles::openReaderState,
-                resources.push(new NodeThreads(1)),
-                NodeHooks.NONE,
-                resources);
+                NodeFiles::openReaderState);
+    }
+
+    private static ZirconNode startOnOwnThreads(NodeConfig config, NodeFiles.Opener opener) throws IOException {
+        ResourceStack resources = new ResourceStack();
+        return start(config, opener, resources.push(new NodeThreads(1)), NodeHooks.NONE, resources);
     }
 
     /**
