@@ -73,7 +73,7 @@ public final class PendingRequest implements Cancellable {
         if (!accepted) {
             acknowledgementMissed = true;
             peer.suspectIfSilentSince(sentAtNanos);
-            listener.onAcknowledgementMissed();
+            listener.onAcknowledgementMissed(peer);
         }
     }
 }

@@ -15,5 +15,5 @@ public interface ResponseListener {
     default void onAcknowledged(Peer peer, boolean late, long excessDelayNanos) {}
 
     /** No acknowledgement arrived within a few round trips. The request stays open. */
-    default void onAcknowledgementMissed() {}
+    default void onAcknowledgementMissed(Peer peer) {}
 }

@@ -34,6 +34,7 @@ final class Request implements Cancellable {
     int attemptCount;
     int refusalCount;
     long firstRefusalAtNanos;
+    long firstSentAtNanos = Long.MAX_VALUE;
     long retryAtNanos;
     long downlinkCongestedAtNanos;
 
@@ -112,6 +113,7 @@ final class Request implements Cancellable {
         KeyPath path = paths.get(table.mirrorSeed % paths.size());
         Attempt attempt = new Attempt(this, table, selectColors(table.tunnel), path, nowNanos, readyAtNanos);
         attemptCount++;
+        firstSentAtNanos = Math.min(firstSentAtNanos, nowNanos);
         triedGuards.add(table.tunnel.getGuard());
         openAttempts.add(attempt);
         return attempt;

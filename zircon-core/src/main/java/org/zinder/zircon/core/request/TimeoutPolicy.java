@@ -39,7 +39,11 @@ final class TimeoutPolicy {
     }
 
     private static long getProgressNanos(Request request) {
-        return Math.max(request.submittedAtNanos, request.owner.progressAtNanos);
+        // The requests of a shared owner are unrelated, so their answers count only for one that waits to be sent.
+        long progressAtNanos = request.owner.claimsTunnels
+                ? request.owner.progressAtNanos
+                : Math.min(request.owner.progressAtNanos, request.firstSentAtNanos);
+        return Math.max(request.submittedAtNanos, progressAtNanos);
     }
 
     static long getRetryDelayNanos(Request request) {

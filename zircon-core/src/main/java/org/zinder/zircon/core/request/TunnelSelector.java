@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SequencedCollection;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Peer;
@@ -110,9 +111,14 @@ final class TunnelSelector {
 
     /** A duplicate would wait in the same queue as its original, so it is sent only once that queue must have drained. */
     private boolean fitsDownlink(Request request) {
-        return tables.stream().mapToInt(table -> table.getFetches().size()).sum() < maxDownloadCount
+        return tables.stream().flatMap(TunnelSelector::listBulkFetches).count() < maxDownloadCount
                 && (request.needsAttempt()
                         || forecast.nowNanos - request.openAttempts.getLast().sentAtNanos > 2 * MAX_DOWNLOAD_NANOS);
+    }
+
+    /** Urgent fetches have no limit, so they must not take the whole capacity from the others. */
+    private static Stream<Attempt> listBulkFetches(RequestTable table) {
+        return table.getFetches().stream().filter(attempt -> !attempt.request.isUrgent());
     }
 
     private List<RequestTable> listCandidates(Request request) {
@@ -175,7 +181,8 @@ final class TunnelSelector {
                 : readyAtNanos + (openCount + 1) * LatencyEstimator.getChunkNanos(tunnel.getPathBytesPerSecond());
         boolean hasCapacity = switch (request.plan.kind()) {
             case FETCH ->
-                openCount == 0 || (openCount < MAX_BULK_COUNT && finishAtNanos - readyAtNanos <= maxQueueDelayNanos);
+                listBulkFetches(table).findAny().isEmpty()
+                        || (openCount < MAX_BULK_COUNT && finishAtNanos - readyAtNanos <= maxQueueDelayNanos);
             case INSERT ->
                 openCount < table.insertWindow.getSize()
                         && table.getUnacknowledgedInsertCount()

@@ -145,9 +145,9 @@ final class Forwarder {
 
         /** On an overloaded host, maintenance has one open attempt per hop, so it cannot multiply along its path. */
         @Override
-        public void onAcknowledgementMissed() {
+        public void onAcknowledgementMissed(Peer peer) {
             if (route.operation() instanceof Operation.OnChunk
-                    ? canReroute() && duplicateBudget.tryAcquire(triedPeers.getLast()::isSuspected)
+                    ? canReroute() && duplicateBudget.tryAcquire(peer::isSuspected)
                     : !transport.isOverloaded()) {
                 reroute();
             }
@@ -176,7 +176,7 @@ final class Forwarder {
         }
 
         private boolean canReroute() {
-            return !finished && !deadEndReached && triedPeers.size() < MAX_ATTEMPTS;
+            return !finished && !deadEndReached && triedPeers.size() < MAX_ATTEMPTS && rerouteBudget.getTokens() >= 1;
         }
 
         private void reroute() {

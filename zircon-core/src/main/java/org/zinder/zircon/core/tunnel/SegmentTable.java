@@ -105,7 +105,7 @@ final class SegmentTable {
                     }
 
                     @Override
-                    public void onAcknowledgementMissed() {
+                    public void onAcknowledgementMissed(Peer silentPeer) {
                         openSlackNanos = Math.min(MAX_OPEN_SLACK_NANOS, openSlackNanos * 2);
                         listener.onOpenFailed(false);
                     }

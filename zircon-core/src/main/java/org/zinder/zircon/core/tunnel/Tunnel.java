@@ -23,6 +23,9 @@ public final class Tunnel implements Channel.Listener {
     private static final long SILENCE_SLACK_NANOS = 100_000_000;
     private static final long BROKEN_SILENCE_NANOS = 4_000_000_000L;
 
+    /** On a congested downlink, a receipt may wait behind chunks that its guard can no longer reorder. */
+    private static final long CONGESTED_SILENCE_SLACK_NANOS = 10_000_000_000L;
+
     /** A round trip waits for a processor about this often. */
     private static final int LAGS_PER_ROUND_TRIP = 8;
 
@@ -203,7 +206,10 @@ public final class Tunnel implements Channel.Listener {
     }
 
     private long getSilenceLimitNanos() {
-        return roundTripNanos + SILENCE_SLACK_NANOS + getLagAllowanceNanos();
+        long slackNanos = transport.getCongestedDownlinkBytesPerSecond().isPresent()
+                ? CONGESTED_SILENCE_SLACK_NANOS
+                : SILENCE_SLACK_NANOS;
+        return roundTripNanos + slackNanos + getLagAllowanceNanos();
     }
 
     private void checkSilence() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.link.ManualScheduler;
 
 class DuplicateBudgetTest {
@@ -25,6 +26,16 @@ class DuplicateBudgetTest {
     @Test
     void duplicatesNearlyStopWithoutAnyAcknowledgement() {
         assertThat(countDuplicates(1, true)).isBetween(DuplicateBudget.BURST, 2 * DuplicateBudget.BURST);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "all peers share one budget, which the late acknowledgements of one exhaust",
+            withExceptions = AssertionError.class)
+    void slowPeerLeavesADuplicateForACrashedOne() {
+        countDuplicates(1, false);
+
+        assertThat(budget.tryAcquire(() -> true)).isTrue();
     }
 
     /** Forwards 10 requests a second, of which one in {@code missPeriod} misses its acknowledgement. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.link.LinkFixture;
 import org.zinder.zircon.core.link.Peer;
@@ -86,6 +88,41 @@ class RouterTest {
         fixture.scheduler.runFor(Duration.ofSeconds(5));
 
         assertThat(countPendingRequests(silentPeers)).isGreaterThanOrEqualTo(silentPeers.size());
+    }
+
+    @Test
+    void refusedRerouteLeavesTheDuplicateBudget() {
+        List<Peer> silentPeers = connectSilentPeers();
+        int lookupCount = 150;
+        IntStream.range(0, lookupCount).forEach(_ -> router.lookUp(1, _ -> {}));
+        for (int requestId = 0; requestId < lookupCount; requestId++) {
+            Message refusal = new Message.Response(requestId, FetchResult.RETRY_LATER);
+            silentPeers.forEach(peer -> peer.onMessage(refusal));
+        }
+        Operation.Fetch fetch = new Operation.Fetch(INSERT.key());
+        IntStream.range(0, DuplicateBudget.BURST).forEach(_ -> router.routeFromExit(fetch, ColorSet.ALL, _ -> {}));
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+        silentPeers.forEach(peer -> peer.onMessage(new Message.Accepted(-1)));
+        List<Answer> answers = new ArrayList<>();
+
+        router.routeFromExit(fetch, ColorSet.ALL, answers::add);
+        fixture.scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(answers).as("the answer after a duplicate to each peer").containsExactly(FetchResult.RETRY_LATER);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "lookups are repeated outside the duplicate budget, which multiplies the load after a mass failure",
+            withExceptions = AssertionError.class)
+    void repeatedLookupsStayWithinTheDuplicateBudget() {
+        List<Peer> silentPeers = connectSilentPeers();
+        int lookupCount = 50;
+        IntStream.range(0, lookupCount).forEach(_ -> router.lookUp(1, _ -> {}));
+
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(countPendingRequests(silentPeers)).isLessThanOrEqualTo(lookupCount + DuplicateBudget.BURST);
     }
 
     private List<Peer> connectSilentPeers() {

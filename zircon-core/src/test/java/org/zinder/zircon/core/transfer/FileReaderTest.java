@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.file.EncodedFile;
 import org.zinder.zircon.core.file.FileDecoder;
 import org.zinder.zircon.core.file.FileLink;
@@ -159,6 +160,24 @@ class FileReaderTest {
         session.stalledKeys.remove(VIDEO.chunks().getFirst().getKey());
         session.answerFetches();
         assertThat(session.fetches).hasSize(768 - 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "recovery from parity fails instead of waiting while other recoveries hold the memory",
+            withExceptions = AssertionError.class)
+    void concurrentRecoveriesDoNotFailForMemory() {
+        ManualSession session =
+                new ManualSession(DOCUMENT.chunks().subList(1, DOCUMENT.chunks().size()));
+        List<ReadResult<List<Supplier<Chunk>>>> results = new ArrayList<>();
+        int rangeCount = 12;
+        for (int index = 0; index < rangeCount; index++) {
+            openRange(session, DOCUMENT, 0, 1).read(results::add);
+        }
+
+        session.answerFetches();
+
+        assertThat(results).hasSize(rangeCount).allMatch(ReadResult.Success.class::isInstance);
     }
 
     private static List<ChunkKey> listKeys(EncodedFile file, int firstIndex, int count) {

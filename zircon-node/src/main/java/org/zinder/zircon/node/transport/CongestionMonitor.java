@@ -14,6 +14,9 @@ final class CongestionMonitor {
     private static final int MIN_SOURCE_COUNT = 2;
     private static final double MIN_SOURCE_SHARE = 0.2;
 
+    /** The source with the largest backlog finishes last, and keeps a downlink congested for up to this long. */
+    private static final long MAX_DRAIN_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     /** On a faster line, a burst of chunks ends before any timeout. */
     private static final int MAX_SLOW_BYTES_PER_SECOND = 800_000;
 
@@ -21,6 +24,7 @@ final class CongestionMonitor {
     private static final double RATE_DECAY_PER_SWEEP = 0.95;
 
     private long sweepNanos;
+    private long widespreadNanos;
     private long totalReceivedBytes;
     private double peakBytesPerSecond;
     private boolean isUplinkCongested;
@@ -54,13 +58,15 @@ final class CongestionMonitor {
         long sinceNanos = nowNanos - WINDOW_NANOS;
         long saturatedCount =
                 countSources(connections, connection -> connection.delivery.wasRemoteSaturatedSince(sinceNanos));
-        isDownlinkCongested = peakBytesPerSecond < MAX_SLOW_BYTES_PER_SECOND
-                && saturatedCount >= MIN_SOURCE_COUNT
+        boolean isWidespread = saturatedCount >= MIN_SOURCE_COUNT
                 && saturatedCount
                         >= MIN_SOURCE_SHARE
                                 * countSources(
                                         connections,
                                         connection -> connection.delivery.hasReceivedFullDatagramSince(sinceNanos));
+        widespreadNanos = isWidespread ? nowNanos : widespreadNanos;
+        boolean isDraining = isDownlinkCongested && saturatedCount > 0 && nowNanos - widespreadNanos < MAX_DRAIN_NANOS;
+        isDownlinkCongested = peakBytesPerSecond < MAX_SLOW_BYTES_PER_SECOND && (isWidespread || isDraining);
         isUplinkCongested =
                 countSources(connections, connection -> connection.congestion.isSaturated()) >= MIN_SOURCE_COUNT;
     }

@@ -65,4 +65,39 @@ class RequestSchedulingTest {
 
         assertThat(results.get()).isNull();
     }
+
+    @Test
+    void singleChunksDoNotStarveAFile() {
+        for (int index = 0; index < 600; index++) {
+            fetchRepeatedly(savedKeys.get(index % savedKeys.size()));
+        }
+        network.runFor(Duration.ofSeconds(3));
+
+        List<FetchResult> results = Networks.startDownload(session, savedKeys);
+        network.runUntil(() -> results.size() == savedKeys.size(), Duration.ofSeconds(20));
+
+        assertThat(results).hasSameSizeAs(savedKeys).allMatch(FetchResult.Found.class::isInstance);
+    }
+
+    /** The request stalls because its key, with which the answer is verified, never becomes known. */
+    @Test
+    void unrelatedAnswersDoNotExtendTheDeadlineOfAStalledRequest() {
+        PendingKey key =
+                new PendingKey(List.of(KeyPath.of(savedKeys.getFirst()).append(new KeySlot(0, savedKeys.get(1)))));
+        List<FetchResult> results = new ArrayList<>();
+        getSharedSession().fetch(key, new RequestGroup(key, 0), results::add);
+        fetchRepeatedly(savedKeys.getLast());
+
+        network.runFor(Duration.ofSeconds(16));
+
+        assertThat(results).containsExactly(FetchResult.RETRY_LATER);
+    }
+
+    private void fetchRepeatedly(ChunkKey key) {
+        getSharedSession().fetch(key, ChunkSession.Urgency.INTERACTIVE, _ -> fetchRepeatedly(key));
+    }
+
+    private ChunkSession getSharedSession() {
+        return network.getNodes().getLast().getProtocolNode().getSharedSession();
+    }
 }

@@ -2,8 +2,16 @@ package org.zinder.zircon.testbed.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
@@ -15,6 +23,7 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 class SlowDownlinkTest {
     private static final int CHUNK_COUNT = 228;
+    private static final int OVERLOAD_FETCH_COUNT = 400;
     private static final NodeConditions SLOW_LINK = new NodeConditions(0, 0, 187_500, 750_000, 0.01, 1, NatKind.NONE);
 
     @Test
@@ -34,5 +43,75 @@ class SlowDownlinkTest {
             assertThat(Networks.getStatus(reader).counters().get("client_retries"))
                     .isLessThan(CHUNK_COUNT / 10);
         }
+    }
+
+    @Test
+    void congestedDownlinkLimitsTheOpenFetchesAndDefersTheirTimeout() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().getLast(), 30);
+            AtomicReference<OptionalInt> downlink = new AtomicReference<>(OptionalInt.empty());
+            SimulatedNode reader = network.createNode(Role.READER);
+            reader.setHostWrapper(host -> ForwardedDials.replaceTransport(
+                    host,
+                    (_, method, arguments) -> method.getName().equals("getCongestedDownlinkBytesPerSecond")
+                            ? downlink.get()
+                            : method.invoke(host.transport(), arguments)));
+            reader.start();
+            network.runUntil(() -> Networks.getStatus(reader).tunnelCount() >= 8, Networks.JOIN_TIMEOUT);
+
+            downlink.set(OptionalInt.of(32_000));
+            List<FetchResult> results =
+                    Networks.startDownload(reader.getProtocolNode().openSession(), keys);
+            network.runFor(Duration.ofMillis(50));
+            SoftAssertions softly = new SoftAssertions();
+            softly.assertThat(Networks.getStatus(reader).counters().get("client_attempts"))
+                    .isEqualTo(6);
+
+            network.getNodes().stream().filter(node -> !node.equals(reader)).forEach(SimulatedNode::crash);
+            network.runFor(Duration.ofMinutes(1));
+            softly.assertThat(results).isEmpty();
+            network.runFor(Duration.ofMinutes(2));
+            softly.assertThat(results).hasSameSizeAs(keys).containsOnly(FetchResult.RETRY_LATER);
+            softly.assertAll();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "single chunks that exceed the capacity are sent and time out, instead of being refused at once",
+            withExceptions = AssertionError.class)
+    void excessSingleChunksAreRefusedAtOnce() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
+            List<FetchResult> results = new ArrayList<>();
+            startOverloadedReader(network, results::add);
+            network.runFor(Duration.ofSeconds(2));
+
+            assertThat(results).contains(FetchResult.RETRY_LATER);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "duplicates of single chunks have no budget, and so prolong an overload",
+            withExceptions = AssertionError.class)
+    void overloadAddsFewDuplicatesOfSingleChunks() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
+            SimulatedNode reader = startOverloadedReader(network, _ -> {});
+            network.runFor(Duration.ofSeconds(5));
+
+            assertThat(Networks.getStatus(reader).counters().get("client_retries"))
+                    .isLessThan(OVERLOAD_FETCH_COUNT / 4);
+        }
+    }
+
+    private static SimulatedNode startOverloadedReader(SimulatedNetwork network, Consumer<FetchResult> callback) {
+        List<ChunkKey> keys = Networks.saveChunks(network, network.getNodes().getLast(), OVERLOAD_FETCH_COUNT);
+        SimulatedNode reader = network.createNode(Role.READER, SLOW_LINK);
+        reader.start();
+        network.runFor(Duration.ofSeconds(30));
+        keys.forEach(key ->
+                reader.getProtocolNode().getSharedSession().fetch(key, ChunkSession.Urgency.INTERACTIVE, callback));
+        return reader;
     }
 }

@@ -141,6 +141,25 @@ class UnreachableVolunteerTest {
         assertThat(network.runUntil(this::hasTunnel, Duration.ofMinutes(2))).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a volunteer that finds no tester assumes that it is reachable",
+            withExceptions = AssertionError.class)
+    void volunteerWithoutATesterDoesNotClaimToBeReachable() {
+        network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
+        network.addNodes(Color.COUNT, Role.PUBLISHER);
+        network.runFor(JOIN_TIME);
+        network.getNodes().subList(1, Color.COUNT).forEach(SimulatedNode::crash);
+        network.runFor(JOIN_TIME);
+        volunteer = network.createNode(
+                Role.VOLUNTEER, network.getNodes().getFirst().getConditions().withNat(NatKind.SYMMETRIC));
+
+        volunteer.start();
+        network.runFor(JOIN_TIME);
+
+        assertThat(Networks.getStatus(volunteer).reachability()).isNotEqualTo(PeerStatus.Reachability.DIRECT);
+    }
+
     private void startVolunteer(int nodeCount) {
         network = Networks.startNetwork(1, NetworkProfile.REFERENCE, nodeCount);
         volunteer = network.createNode(

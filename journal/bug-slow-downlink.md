@@ -1,0 +1,12 @@
+# Guards flooded a slow downlink
+
+- **Found by** independent tests of the runtime and of reading, with `tc tbf`.
+- **Symptom.** At 2 Mbit/s or less, `get` exited with 75 after 17 s. The guards sent 40 to 90 MB for 2 MB.
+- **Cause.** QUIC's window never falls below 400 datagrams. The reader sized her requests by the relays' uplinks, and took
+  the queue for a failure.
+- **Fix.** A link gets a [rate limit](../docs/transport.md#congestion-control) after heavy loss. A node with a congested
+  downlink opens fewer fetches and waits longer. The first attempt did nothing, because quiche's `lostBytes` stays 0 with
+  BBR.
+- **Tests.** `CongestedLinkTest.senderDoesNotFloodASlowDownlink` and
+  `SlowDownlinkTest.congestedDownlinkLimitsTheOpenFetchesAndDefersTheirTimeout`.
+- **Cost.** Two frame types and a feature bit. The reader still repeats requests until she has detected the congestion.

@@ -1,0 +1,11 @@
+# A slow uplink was flooded and never measured
+
+- **Found by** an independent stress test.
+- **Symptom.** Behind 768 kbit/s with a 100 ms queue, or after a fall from 20 to 1.5 Mbit/s, a node sent 150 MB or more for a
+  small file, and `put` failed.
+- **Cause.** A train was reported only if its last probe arrived. Old samples outvoted new ones, and loss slowed nothing.
+- **Fix.** A peer reports a train 100 ms after its latest probe. Links get a [rate limit](bug-slow-downlink.md), and two such
+  limits restart the measurement.
+- **Tests.** `CongestedLinkTest.trainWhoseLastProbesAreDroppedGivesAnEstimate` and `senderDoesNotFloodASlowDownlink`. The
+  restart has no test.
+- **Cost.** More trains while links are limited.
