@@ -170,13 +170,29 @@ final class ChunkIndex implements AutoCloseable {
         connection.update("BEGIN IMMEDIATE");
     }
 
-    /** Gives the transaction a page to write, without changing any content. */
-    void rewriteHeader() throws SQLException {
-        connection.executeOnce("PRAGMA user_version = 0");
+    /** Only a transaction that wrote records gets a commit number, since the loss of any other hides no chunk. */
+    void commitTransaction(boolean hasWrittenRecords) throws SQLException {
+        if (!hasWrittenRecords || !isDurable) {
+            connection.update("COMMIT");
+            return;
+        }
+        int commitNumber = readCommitNumber() + 1;
+        connection.executeOnce("PRAGMA user_version = " + commitNumber);
+        connection.update("COMMIT");
+        new CommitNumberFile(directory).writeNumber(commitNumber);
     }
 
-    void commitTransaction() throws SQLException {
-        connection.update("COMMIT");
+    /** An empty index passes, since all of its records will be indexed anyway. */
+    void checkCommitNumber() throws SQLException {
+        if (getSlotCount() > 0 && new CommitNumberFile(directory).isAheadOf(readCommitNumber())) {
+            throw SqlConnection.createCorruptionError("the index has lost commits of its write-ahead log");
+        }
+    }
+
+    private int readCommitNumber() throws SQLException {
+        return (int) connection
+                .queryLong("SELECT user_version FROM pragma_user_version")
+                .orElseThrow();
     }
 
     void rollBackTransaction() {

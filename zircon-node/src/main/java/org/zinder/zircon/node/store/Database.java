@@ -276,6 +276,7 @@ final class Database {
             if (occupancy.slotCount() > slots.getSlotCount() || occupancy.getChunkCount() < 0) {
                 throw SqlConnection.createCorruptionError("the index describes more slots than the file has");
             }
+            opened.checkCommitNumber();
             maxIndexedSlotCount = usesOverlay ? occupancy.slotCount() + IndexOverlay.MAX_ADDED_SLOTS : Long.MAX_VALUE;
             for (IndexReader reader : readers) {
                 reader.replaceIndex(usesOverlay ? opened : new ChunkIndex(directory));

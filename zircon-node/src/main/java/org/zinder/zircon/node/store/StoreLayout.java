@@ -13,6 +13,7 @@ final class StoreLayout {
     static final String SLOT_FILE_NAME = "chunks-v1.dat";
     static final String INDEX_FILE_NAME = "index-v1.sqlite";
     static final String WAL_FILE_NAME = INDEX_FILE_NAME + "-wal";
+    static final String COMMIT_FILE_NAME = "index-v1.commit";
 
     /** A record and its index entries, with B-tree pages half full. */
     static final long SLOT_COST_BYTES = SlotFile.RECORD_SIZE_BYTES + 188;
@@ -42,7 +43,7 @@ final class StoreLayout {
 
     static void deleteIndex(Path directory) throws IOException {
         // The log goes first, so that a crash cannot leave it to be applied to a new index.
-        for (String name : List.of(WAL_FILE_NAME, INDEX_FILE_NAME + "-shm", INDEX_FILE_NAME)) {
+        for (String name : List.of(WAL_FILE_NAME, INDEX_FILE_NAME + "-shm", INDEX_FILE_NAME, COMMIT_FILE_NAME)) {
             Files.deleteIfExists(directory.resolve(name));
         }
         PrivateFiles.syncDirectory(directory);

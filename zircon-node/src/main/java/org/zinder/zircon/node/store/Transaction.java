@@ -124,7 +124,6 @@ final class Transaction {
     void probeDisk() throws IOException, SQLException {
         needsSync = true;
         slots.probeWrite(slotCount);
-        index.rewriteHeader();
     }
 
     Occupancy commit() throws IOException, SQLException {
@@ -134,7 +133,7 @@ final class Transaction {
         if (needsSync) {
             slots.sync();
         }
-        index.commitTransaction();
+        index.commitTransaction(needsSync);
         return new Occupancy(slotCount, freeSlotCount + releasedSlots.size(), quarantinedSlotCount);
     }
 

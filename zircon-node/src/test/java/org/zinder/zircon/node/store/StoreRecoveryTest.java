@@ -221,6 +221,35 @@ class StoreRecoveryTest {
         }
     }
 
+    /** SQLite takes a damaged frame for the end of the log, and reports no error. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedLogHidesNoChunkInAReusedSlot(boolean isLogDeleted) throws IOException {
+        fillStore();
+        List<StampedChunk> expectedChunks = new ArrayList<>(CHUNKS.subList(1, CHUNKS.size()));
+        expectedChunks.add(NEW_CHUNK);
+        try (StoreHarness harness = new StoreHarness(directory)) {
+            harness.deleteChunk(CHUNKS.getFirst().getKey());
+            assertThat(harness.writeChunk(NEW_CHUNK)).isTrue();
+            copyFiles(directory, copies);
+        }
+        Path logFile = copies.resolve(StoreLayout.WAL_FILE_NAME);
+        if (isLogDeleted) {
+            Files.delete(logFile);
+        } else {
+            overwriteBytes(logFile, Files.size(logFile) - 100, 1);
+        }
+
+        try (StoreHarness harness = new StoreHarness(copies)) {
+            harness.assertHoldsExactly(expectedChunks);
+        }
+        try (StoreHarness harness = new StoreHarness(copies)) {
+            assertThat(harness.store.getFaultCount())
+                    .as("faults at the next start")
+                    .isZero();
+        }
+    }
+
     @Test
     void longRebuildServesWhatItFoundAndNeverDeniesSilently() throws IOException {
         try (SlotFile slots = new SlotFile(directory)) {
