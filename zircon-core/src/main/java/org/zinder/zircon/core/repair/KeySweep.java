@@ -1,8 +1,10 @@
 package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 
@@ -16,6 +18,12 @@ final class KeySweep {
     private long cursor;
     private int openCount;
 
+    /** The last key of the previous batch, if its location has further keys, as rival editions of a name do. */
+    private @Nullable ChunkKey splitKey;
+
+    /** The number of keys of that location up to {@link #splitKey}. */
+    private int visitedCount;
+
     /** {@code action} runs its second argument when it has finished with the key. */
     KeySweep(RepairContext context, int batchSize, BiConsumer<ChunkKey, Runnable> action) {
         this.context = context;
@@ -25,6 +33,7 @@ final class KeySweep {
 
     void setCursor(long location) {
         cursor = location;
+        splitKey = null;
     }
 
     void setBatchSize(int size) {
@@ -44,14 +53,35 @@ final class KeySweep {
      */
     void runBatch(Arc arc, Consumer<Boolean> callback) {
         Arc remaining = arc.contains(cursor) ? Arc.between(cursor, arc.getEnd()) : arc;
+        ChunkKey lastVisited = splitKey != null && splitKey.getLocation() == remaining.start() ? splitKey : null;
+        // One further key shows whether the batch ends inside a location.
+        int maxCount = (lastVisited == null ? 0 : visitedCount) + batchSize + 1;
         long faultCount = context.getStore().getFaultCount();
-        context.getStore().listKeys(remaining, batchSize, keys -> {
-            if (keys.isEmpty() && context.getStore().getFaultCount() != faultCount) {
+        context.getStore().listKeys(remaining, maxCount, listed -> {
+            if (listed.isEmpty() && context.getStore().getFaultCount() != faultCount) {
                 context.host().scheduler().schedule(RETRY_DELAY, () -> runBatch(arc, callback));
                 return;
             }
-            boolean hasMore = keys.size() == batchSize && keys.getLast().getLocation() != arc.getEnd();
-            cursor = hasMore ? keys.getLast().getLocation() + 1 : arc.start();
+            int start = lastVisited == null ? 0 : countKeysUpTo(listed, lastVisited);
+            int end = Math.min(start + batchSize, listed.size());
+            if (end == maxCount) {
+                // Keys have been added before lastVisited.
+                visitedCount = start;
+                runBatch(arc, callback);
+                return;
+            }
+            List<ChunkKey> keys = listed.subList(start, end);
+            boolean hasMore;
+            if (end < listed.size()
+                    && listed.get(end).getLocation() == keys.getLast().getLocation()) {
+                hasMore = true;
+                splitKey = keys.getLast();
+                visitedCount = countKeysUpTo(listed, splitKey);
+                cursor = splitKey.getLocation();
+            } else {
+                hasMore = keys.size() == batchSize && keys.getLast().getLocation() != arc.getEnd();
+                setCursor(hasMore ? keys.getLast().getLocation() + 1 : arc.start());
+            }
             openCount = keys.size() + 1;
             Runnable completion = () -> {
                 if (--openCount == 0) {
@@ -61,5 +91,12 @@ final class KeySweep {
             keys.forEach(key -> action.accept(key, completion));
             completion.run();
         });
+    }
+
+    /** The number of {@code keys} that have the location of {@code last}, and are not above it. */
+    private static int countKeysUpTo(List<ChunkKey> keys, ChunkKey last) {
+        return (int) keys.stream()
+                .filter(key -> key.getLocation() == last.getLocation() && key.compareTo(last) <= 0)
+                .count();
     }
 }

@@ -113,6 +113,11 @@ public final class Repair {
         scheduler.onInsertRefused();
     }
 
+    public void onStampRefused(ChunkKey key) {
+        sync.onStampRefused(key.getLocation());
+        scheduler.onInsertRefused();
+    }
+
     public void writeChunk(StampedChunk stampedChunk, Consumer<Boolean> callback) {
         context.getStore().write(stampedChunk, written -> {
             if (written) {

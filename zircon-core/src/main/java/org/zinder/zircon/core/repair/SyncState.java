@@ -1,6 +1,8 @@
 package org.zinder.zircon.core.repair;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
@@ -21,15 +23,19 @@ final class SyncState {
     /** Refused keys share their abstentions, which limits the number of arcs in the evidence. */
     private static final double ABSTENTION_GAPS = 1.0 / 16;
 
+    /** Further inserts with an invalid stamp count like any other refusal. */
+    private static final int MAX_REFUSED_STAMP_COUNT = 4096;
+
     private final RepairContext context;
     private final Custody custody;
     private ListedKeys listedKeys;
     private @Nullable Evidence confirmed;
     private @Nullable Evidence pending;
 
-    private record Evidence(List<? extends Neighbor> ringNeighbors, ArcSet arcs, long faultCount) {
+    private record Evidence(
+            List<? extends Neighbor> ringNeighbors, ArcSet arcs, long faultCount, Set<Long> refusedLocations) {
         Evidence intersect(ArcSet other) {
-            return new Evidence(ringNeighbors, arcs.intersect(other), faultCount);
+            return new Evidence(ringNeighbors, arcs.intersect(other), faultCount, refusedLocations);
         }
     }
 
@@ -71,6 +77,7 @@ final class SyncState {
         boolean denied = confirmed != null
                 && isValid(confirmed)
                 && confirmed.arcs().contains(location)
+                && !confirmed.refusedLocations().contains(location)
                 && custody.getDeniableArcs().contains(location)
                 && !listedKeys.isTruncatedAt(location);
         return denied ? KeyState.DENIED : KeyState.UNKNOWN;
@@ -89,13 +96,34 @@ final class SyncState {
         pending = pending == null ? null : pending.intersect(remaining);
     }
 
+    /**
+     * Nodes with other bulletins may save the chunk. Any member can send an invalid stamp, so the abstention has no
+     * margin, which would cover the keys of others.
+     */
+    void onStampRefused(long location) {
+        if (!tryAddRefusal(confirmed, location) || !tryAddRefusal(pending, location)) {
+            onInsertRefused(location);
+        }
+    }
+
+    private static boolean tryAddRefusal(@Nullable Evidence evidence, long location) {
+        if (evidence != null && evidence.arcs().contains(location)) {
+            if (evidence.refusedLocations().size() >= MAX_REFUSED_STAMP_COUNT) {
+                return false;
+            }
+            evidence.refusedLocations().add(location);
+        }
+        return true;
+    }
+
     void onReconciliationStarted() {
         NeighborView view = context.getView();
         pending = context.views().isSettled() && context.views().isAuthoritative()
                 ? new Evidence(
                         view.getRingNeighbors(),
                         view.getReplicaArcs(),
-                        context.getStore().getFaultCount())
+                        context.getStore().getFaultCount(),
+                        new HashSet<>(0))
                 : null;
     }
 

@@ -48,6 +48,7 @@ final class QueryHandler {
     void storeChunk(StampedChunk stampedChunk, boolean stampVerified, Consumer<Answer> callback) {
         ChunkKey key = stampedChunk.getKey();
         if (!(stampVerified || verifyStamp(stampedChunk))) {
+            repair.onStampRefused(key);
             callback.accept(FetchResult.RETRY_LATER);
             return;
         }

@@ -3,6 +3,7 @@ package org.zinder.zircon.testbed.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +16,8 @@ import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.insert.StampAdmission;
 import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageQuery;
@@ -220,6 +223,26 @@ class RetiredStampTest {
         }
     }
 
+    /** Nodes with other bulletins may save the chunk. An invalid stamp must not make the node abstain for other keys. */
+    @Test
+    void nodeThatRefusesAStampAbstainsForThatKeyUntilItReconciles() {
+        try (Archive archive = new Archive(13, 24)) {
+            replaceStampKey(archive);
+            StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+            SimulatedNode receiver = archive.listReplicaSet(chunk.getKey()).getFirst();
+            StorageQuery probe = new StorageQuery.Probe(chunk.getKey());
+            StorageQuery adjacentProbe =
+                    new StorageQuery.Probe(new ChunkKey(chunk.getKey().getLocation() + 1, 0, 0, 0));
+
+            assertThat(sendQueries(
+                            archive, receiver, List.of(probe, new StorageQuery.Store(chunk), probe, adjacentProbe)))
+                    .containsExactly(KeyState.DENIED, FetchResult.RETRY_LATER, KeyState.UNKNOWN, KeyState.DENIED);
+
+            archive.network.runFor(Duration.ofMinutes(2));
+            assertThat(sendQueries(archive, receiver, List.of(probe))).containsExactly(KeyState.DENIED);
+        }
+    }
+
     @Test
     void proofsOfDistantMembersAdmitNothing() {
         try (Archive archive = new Archive(6, 0)) {
@@ -277,19 +300,34 @@ class RetiredStampTest {
 
     /** Sends {@code chunk} from a new member, and returns whether {@code receiver} stored it. */
     private static boolean sendStore(Archive archive, SimulatedNode receiver, StampedChunk chunk) {
+        sendQueries(archive, receiver, List.of(new StorageQuery.Store(chunk)));
+        return receiver.getChunkStore().hasChunk(chunk.getKey());
+    }
+
+    /** Sends {@code queries} from a new member, each after the answer to the one before, and returns the answers. */
+    private static List<Answer> sendQueries(Archive archive, SimulatedNode receiver, List<StorageQuery> queries) {
+        List<Answer> answers = new ArrayList<>();
         SimulatedNode sender = archive.network.createNode(Role.VOLUNTEER);
         sender.setSeeds(List.of(receiver));
         sender.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
-            private boolean sent;
+            private int sentCount;
 
             @Override
             public void onReceive(Link link, Message message, Link.Listener protocol) {
-                sent = sent || link.send(new Message.Request(-1, new StorageQuery.Store(chunk)), TrafficClass.INSERT);
+                if (message instanceof Message.Response(int id, Answer answer) && id == -sentCount) {
+                    answers.add(answer);
+                }
+                if (sentCount == answers.size()
+                        && sentCount < queries.size()
+                        && link.send(
+                                new Message.Request(-sentCount - 1, queries.get(sentCount)), TrafficClass.INSERT)) {
+                    sentCount++;
+                }
             }
         }));
         sender.start();
         archive.network.runFor(Duration.ofSeconds(3));
         sender.crash();
-        return receiver.getChunkStore().hasChunk(chunk.getKey());
+        return answers;
     }
 }

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 class ScrubTest {
@@ -32,6 +34,23 @@ class ScrubTest {
 
         assertThat(store.getCorruptSlotCount()).isZero();
         assertThat(archive.runUntilReplicated(Duration.ofMinutes(3))).isTrue();
+    }
+
+    /** Rival editions of a name have one location. */
+    @Test
+    void fullPassReadsAllKeysOfALocation() {
+        for (int index = 0; index < 9; index++) {
+            ChunkKey key = new ChunkKey(node.getMember().getLocation(), index, 0, 0);
+            archive.listReplicaSet(key)
+                    .forEach(holder ->
+                            holder.getChunkStore().putChunk(SimulatedCryptography.stampChunk(new SimulatedChunk(key))));
+        }
+        node.crash();
+        store.forEachKey(store::corruptSlot);
+        node.start();
+        archive.network.runFor(Duration.ofMinutes(1));
+
+        assertThat(store.getCorruptSlotCount()).isZero();
     }
 
     @Test
