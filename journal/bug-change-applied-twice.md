@@ -16,7 +16,7 @@ lineage. The publisher first makes it final, as `docs/formats/names.md` describe
 Where the lineage is unknown, the answer is retry-later.
 
 The same walk recognizes the repeat of a request whose response was lost. It stops after 64 editions, one fetch each; an older
-repeat gets 409.
+repeat gets [retry-later](bug-conflict-beyond-lineage.md).
 
 A publisher now also starts from the edition that its node remembers. Before, a remembered edition that had failed was the
 client's base but not the publisher's, which gave conflicts until the memory expired.

@@ -3,12 +3,14 @@ package org.zinder.zircon.core.name;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
 import org.zinder.zircon.core.file.MalformedContentException;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.name.NameResult.Failure;
 import org.zinder.zircon.core.name.Series.Kind;
@@ -20,24 +22,30 @@ final class LineageReader implements Cancellable {
 
     private final ChunkSession session;
     private final NameCipher cipher;
+    private final boolean allowsFallback;
     private final Predicate<List<NameRecord>> isSufficient;
-    private final Consumer<List<NameRecord>> onLineage;
+    private final ObjIntConsumer<List<NameRecord>> onLineage;
     private final Consumer<Failure> onFailure;
     private final List<NameRecord> lineage = new ArrayList<>();
+    private int provenCount = MAX_EDITION_COUNT;
     private Cancellable pendingFetch = () -> {};
 
     /**
      * {@code onLineage} gets consecutive editions, the newest first. They end where {@code isSufficient} accepts them, at
-     * edition 1, or where the predecessor is unknown.
+     * edition 1, or where the predecessor is unknown. A claim of release 0.2.0 names no predecessor. With {@code
+     * allowsFallback}, the highest claim on the number before then stands for it, and {@code onLineage} also gets the
+     * number of editions before the first such fallback.
      */
     LineageReader(
             ChunkSession session,
             NameCipher cipher,
+            boolean allowsFallback,
             Predicate<List<NameRecord>> isSufficient,
-            Consumer<List<NameRecord>> onLineage,
+            ObjIntConsumer<List<NameRecord>> onLineage,
             Consumer<Failure> onFailure) {
         this.session = session;
         this.cipher = cipher;
+        this.allowsFallback = allowsFallback;
         this.isSufficient = isSufficient;
         this.onLineage = onLineage;
         this.onFailure = onFailure;
@@ -56,15 +64,17 @@ final class LineageReader implements Cancellable {
 
     private void fetchClaim(long number, long rank) {
         Series series = new Series(Kind.CLAIMS, number);
-        long version = Kind.CLAIMS.getVersion(number, rank);
-        pendingFetch =
-                session.fetch(SignedChunk.getMemberKey(cipher.getSeriesKey(series), version), Urgency.BULK, result -> {
-                    switch (result) {
-                        case FetchResult.Found(SignedChunk chunk) -> addClaim(series, chunk);
-                        case FetchResult.NotFound _ -> onLineage.accept(lineage);
-                        default -> onFailure.accept(Failure.RETRY_LATER);
-                    }
-                });
+        fetchClaim(series, SignedChunk.getMemberKey(cipher.getSeriesKey(series), Kind.CLAIMS.getVersion(number, rank)));
+    }
+
+    private void fetchClaim(Series series, ChunkKey key) {
+        pendingFetch = session.fetch(key, Urgency.BULK, result -> {
+            switch (result) {
+                case FetchResult.Found(SignedChunk chunk) -> addClaim(series, chunk);
+                case FetchResult.NotFound _ -> onLineage.accept(lineage, provenCount);
+                default -> onFailure.accept(Failure.RETRY_LATER);
+            }
+        });
     }
 
     private void addClaim(Series series, SignedChunk chunk) {
@@ -80,12 +90,16 @@ final class LineageReader implements Cancellable {
             lineage.add(claim.record());
         }
         if (number == 1
-                || claim.previousRank().isEmpty()
+                || (claim.previousRank().isEmpty() && !allowsFallback)
                 || lineage.size() == MAX_EDITION_COUNT
                 || isSufficient.test(lineage)) {
-            onLineage.accept(lineage);
-        } else {
+            onLineage.accept(lineage, provenCount);
+        } else if (claim.previousRank().isPresent()) {
             fetchClaim(number - 1, claim.previousRank().getAsLong());
+        } else {
+            provenCount = Math.min(provenCount, lineage.size());
+            Series previousSeries = new Series(Kind.CLAIMS, number - 1);
+            fetchClaim(previousSeries, cipher.getSeriesKey(previousSeries));
         }
     }
 }

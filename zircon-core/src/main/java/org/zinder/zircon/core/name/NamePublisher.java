@@ -46,10 +46,21 @@ public final class NamePublisher {
         boolean acceptsEdition(@Nullable FileLink currentLink);
     }
 
-    /** What to publish. */
-    public record Request(NameKey key, FileLink content, Precondition precondition) {
+    /**
+     * What to publish.
+     *
+     * @param baseNumber the number of the edition from which on all must meet {@code precondition}. Without it only the
+     *     current one must, so a rollback makes a repeated request take effect again.
+     */
+    public record Request(NameKey key, FileLink content, Precondition precondition, long baseNumber) {
+        public static final long NO_BASE_NUMBER = 0;
+
         public Request {
             Edition.requirePermanent(content);
+        }
+
+        public Request(NameKey key, FileLink content, Precondition precondition) {
+            this(key, content, precondition, NO_BASE_NUMBER);
         }
     }
 
@@ -113,7 +124,9 @@ public final class NamePublisher {
         private void selectContent() {
             NameRecord current = previous;
             FileLink currentLink = current == null ? null : current.edition().link();
-            boolean isAccepted = request.precondition().acceptsEdition(currentLink);
+            boolean isAccepted = current == null
+                    ? request.precondition().acceptsEdition(null)
+                    : effect.acceptsLineage(List.of(current));
             // An earlier attempt may have written the content without learning that it was the only one.
             if (request.content().equals(currentLink)
                     || (isAccepted && (current == null || effect.getWrittenNumber() == 0))) {
@@ -124,20 +137,25 @@ public final class NamePublisher {
                 LineageReader reader = new LineageReader(
                         session,
                         cipher,
+                        effect.getWrittenNumber() == 0,
                         effect::isDecided,
-                        lineage -> onLineage(lineage, isAccepted),
+                        this::onLineage,
                         callback::accept);
                 pendingStep = reader;
                 reader.readFrom(current);
             }
         }
 
-        private void onLineage(List<NameRecord> lineage, boolean isAccepted) {
+        private void onLineage(List<NameRecord> lineage, int provenCount) {
             if (effect.findEffectiveRecord(lineage) instanceof NameRecord record) {
-                finalizeLineage(lineage.getFirst(), new NameResult.Success(record));
-            } else if (!effect.coversWrittenRecords(lineage)) {
-                callback.accept(Failure.RETRY_LATER);
-            } else if (isAccepted) {
+                if (lineage.indexOf(record) < provenCount) {
+                    finalizeLineage(lineage.getFirst(), new NameResult.Success(record));
+                } else {
+                    callback.accept(Failure.LINEAGE_UNKNOWN);
+                }
+            } else if (!effect.isDecided(lineage)) {
+                callback.accept(Failure.LINEAGE_UNKNOWN);
+            } else if (effect.acceptsLineage(lineage)) {
                 claimNextNumber(request.content());
             } else if (effect.getWrittenNumber() == 0) {
                 callback.accept(Failure.CONFLICT);

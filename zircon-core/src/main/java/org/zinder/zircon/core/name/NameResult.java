@@ -13,6 +13,8 @@ public sealed interface NameResult {
         CONTENDED,
         /** A claim or a receipt proves that the name has a later edition than the one that it resolves to. */
         LATER_EDITION_UNREACHABLE,
+        /** The readable editions do not show whether the request, or an equal earlier one, has taken effect. */
+        LINEAGE_UNKNOWN,
         /** The nodes that would hold the edition have no space. */
         NETWORK_FULL,
         /** The name's key has signed a chunk that violates the format. */

@@ -27,11 +27,20 @@ final class PublicationEffect {
 
     /** Whether older editions cannot change the result of {@link #findEffectiveRecord}. */
     boolean isDecided(List<NameRecord> lineage) {
-        return findWrittenRecord(lineage) != null || (coversWrittenRecords(lineage) && findBaseIndex(lineage) >= 0);
+        return findWrittenRecord(lineage) != null || (coversWrittenRecords(lineage) && coversBase(lineage));
+    }
+
+    /** Whether the request's content may follow the newest edition of {@code lineage}. */
+    boolean acceptsLineage(List<NameRecord> lineage) {
+        return findBaseIndex(lineage) == 0;
+    }
+
+    private boolean coversBase(List<NameRecord> lineage) {
+        return lineage.getLast().getNumber() <= Math.max(1, request.baseNumber()) || findBaseIndex(lineage) >= 0;
     }
 
     /** Whether {@code lineage} is long enough to show every written record that it descends from. */
-    boolean coversWrittenRecords(List<NameRecord> lineage) {
+    private boolean coversWrittenRecords(List<NameRecord> lineage) {
         return writtenRecords.isEmpty()
                 || lineage.getLast().getNumber() <= writtenRecords.getFirst().getNumber();
     }
@@ -54,12 +63,29 @@ final class PublicationEffect {
 
     /** The index of the newest edition that meets the precondition, the size for "no edition", or -1. */
     private int findBaseIndex(List<NameRecord> lineage) {
+        if (request.baseNumber() != NamePublisher.Request.NO_BASE_NUMBER) {
+            return findNumberedBaseIndex(lineage);
+        }
         for (int index = 0; index < lineage.size(); index++) {
             if (request.precondition().acceptsEdition(getLink(lineage.get(index)))) {
                 return index;
             }
         }
         return lineage.getLast().getNumber() == 1 && request.precondition().acceptsEdition(null) ? lineage.size() : -1;
+    }
+
+    /** Editions that repeat the content of the numbered one take its role, since contention produces such editions. */
+    private int findNumberedBaseIndex(List<NameRecord> lineage) {
+        long startIndex = lineage.getFirst().getNumber() - request.baseNumber();
+        int baseIndex = -1;
+        if (startIndex >= 0 && startIndex < lineage.size()) {
+            for (int index = (int) startIndex;
+                    index >= 0 && request.precondition().acceptsEdition(getLink(lineage.get(index)));
+                    index--) {
+                baseIndex = index;
+            }
+        }
+        return baseIndex;
     }
 
     private static FileLink getLink(NameRecord record) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,9 +36,15 @@ class PublicationOutcomeTest {
 
     /** A {@code base} of 0 stands for a name without an edition. */
     private NamePublisher createPublisher(long base, long value) {
+        return createPublisher(base, NamePublisher.Request.NO_BASE_NUMBER, value);
+    }
+
+    private NamePublisher createPublisher(long base, long baseNumber, long value) {
         FileLink expected = base == 0 ? null : createContent(base);
         return new NamePublisher(
-                random, new NamePublisher.Request(KEY, createContent(value), link -> Objects.equals(link, expected)));
+                random,
+                new NamePublisher.Request(
+                        KEY, createContent(value), link -> Objects.equals(link, expected), baseNumber));
     }
 
     private void runAttempts(NamePublisher publisher, int maxCount, Consumer<NameResult> callback) {
@@ -58,15 +65,19 @@ class PublicationOutcomeTest {
     }
 
     private void resolveValue(Consumer<Long> next) {
-        NameResolver.resolveName(
-                network,
-                Urgency.BULK,
-                KEY.getLink(),
-                null,
-                result -> next.accept(
-                        result instanceof NameResult.Success(NameRecord record)
-                                ? record.edition().link().rootKey().word0()
-                                : 0L));
+        resolveEdition((_, value) -> next.accept(value));
+    }
+
+    /** Passes the number and the value, or 0 for both. */
+    private void resolveEdition(BiConsumer<Long, Long> next) {
+        NameResolver.resolveName(network, Urgency.BULK, KEY.getLink(), null, result -> {
+            if (result instanceof NameResult.Success(NameRecord record)) {
+                next.accept(
+                        record.getNumber(), record.edition().link().rootKey().word0());
+            } else {
+                next.accept(0L, 0L);
+            }
+        });
     }
 
     private long resolveValue() {
@@ -81,18 +92,19 @@ class PublicationOutcomeTest {
         return ((NameResult.Success) result).record().edition();
     }
 
-    private void addBits(int bit, int lastBit, Map<Integer, NameResult> results) {
-        resolveValue(base -> runAttempts(createPublisher(base, base | 1L << bit), 12, result -> {
-            results.put(bit, result);
-            if (bit < lastBit) {
-                addBits(bit + 1, lastBit, results);
-            }
-        }));
+    private void addBits(int bit, int lastBit, boolean statesNumber, Map<Integer, NameResult> results) {
+        resolveEdition((number, base) ->
+                runAttempts(createPublisher(base, statesNumber ? number : 0, base | 1L << bit), 12, result -> {
+                    results.put(bit, result);
+                    if (bit < lastBit) {
+                        addBits(bit + 1, lastBit, statesNumber, results);
+                    }
+                }));
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {0, 0.02})
-    void changeIsInTheFinalEditionAfterASuccessAndNeverAfterAConflict(double failureProbability) {
+    @CsvSource({"0, false", "0.02, false", "0, true", "0.02, true"})
+    void changeIsInTheFinalEditionAfterASuccessAndNeverAfterAConflict(double failureProbability, boolean statesNumber) {
         List<NameResult> allResults = new ArrayList<>();
         for (int seed = 0; seed < 200; seed++) {
             random = new Random(seed);
@@ -100,7 +112,7 @@ class PublicationOutcomeTest {
             network.failureProbability = failureProbability;
             Map<Integer, NameResult> results = new HashMap<>();
             for (int index = 0; index < 4; index++) {
-                addBits(3 * index, 3 * index + 2, results);
+                addBits(3 * index, 3 * index + 2, statesNumber, results);
             }
             network.runEvents();
             network.failureProbability = 0;
@@ -187,11 +199,62 @@ class PublicationOutcomeTest {
         assertThat(runPublisher(createPublisher(0, 2))).isEqualTo(Failure.LATER_EDITION_UNREACHABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRequestDoesNotUndoARollback(boolean hasLaterEdition) {
+        runPublisher(createPublisher(0, 1));
+        runPublisher(createPublisher(1, 1, 2));
+        runPublisher(createPublisher(2, 1));
+        if (hasLaterEdition) {
+            runPublisher(createPublisher(1, 3));
+        }
+
+        assertThat(getEdition(runPublisher(createPublisher(1, 1, 2)))).isEqualTo(new Edition(2, createContent(2)));
+        assertThat(runPublisher(createPublisher(1, 1, 4))).isEqualTo(Failure.CONFLICT);
+        assertThat(resolveValue()).isEqualTo(hasLaterEdition ? 3 : 1);
+    }
+
+    @Test
+    void editionThatRepeatsTheBaseIsNoConflict() {
+        runPublisher(createPublisher(0, 1));
+        runPublisher(createPublisher(1, 1));
+
+        Edition expected = new Edition(3, createContent(2));
+        assertThat(getEdition(runPublisher(createPublisher(1, 1, 2)))).isEqualTo(expected);
+        runPublisher(createPublisher(2, 1));
+        assertThat(getEdition(runPublisher(createPublisher(1, 1, 2)))).isEqualTo(expected);
+    }
+
+    @Test
+    void repeatBeyondTheLineageIsNoConflict() {
+        for (long next = 1; next <= LineageReader.MAX_EDITION_COUNT + 1; next++) {
+            runPublisher(createPublisher(next - 1, next));
+        }
+
+        assertThat(runPublisher(createPublisher(1, 2))).isEqualTo(Failure.LINEAGE_UNKNOWN);
+        assertThat(getEdition(runPublisher(createPublisher(2, 3))).number()).isEqualTo(3);
+    }
+
+    /** A claim of release 0.2.0 does not name its predecessor. */
+    @Test
+    void lineageOfAnOlderReleaseGivesAConflictOnlyIfNoClaimMatches() {
+        for (long number = 1; number <= 3; number++) {
+            NameRecord record = new NameRecord(new Edition(number, createContent(number)), 1);
+            network.savedChunks.add(KEY.signRecord(Kind.CLAIMS, record));
+            network.savedChunks.add(KEY.signRecord(Kind.EDITIONS, record));
+        }
+
+        assertThat(runPublisher(createPublisher(1, 2))).isEqualTo(Failure.LINEAGE_UNKNOWN);
+        assertThat(runPublisher(createPublisher(1, 9))).isEqualTo(Failure.CONFLICT);
+        assertThat(runPublisher(createPublisher(0, 9))).isEqualTo(Failure.CONFLICT);
+        assertThat(getEdition(runPublisher(createPublisher(3, 3, 9))).number()).isEqualTo(4);
+    }
+
     @Test
     @ExpectedToFail(
-            value = "a request names its base by content, which a rollback repeats",
+            value = "without the base's number, a repeat equals a new request for the same change",
             withExceptions = AssertionError.class)
-    void repeatedRequestDoesNotUndoARollback() {
+    void repeatedRequestWithoutANumberDoesNotUndoARollback() {
         runPublisher(createPublisher(0, 1));
         runPublisher(createPublisher(1, 2));
         runPublisher(createPublisher(2, 1));

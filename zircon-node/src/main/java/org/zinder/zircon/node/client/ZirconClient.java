@@ -9,6 +9,7 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -134,8 +135,8 @@ public final class ZirconClient {
     public Edition publishEdition(NameKey key, FileLink content) throws IOException {
         for (int attemptCount = 0; attemptCount < MAX_EDITION_ATTEMPTS; attemptCount++) {
             try {
-                return publishEdition(
-                        key, content, findEditionLink(key.getLink()).orElse(null));
+                return publishAfterEdition(
+                        key, content, findEdition(key.getLink()).orElse(null));
             } catch (TransferException e) {
                 if (e.getReason() != TransferException.Reason.CONTENT_CHANGED) {
                     throw e;
@@ -149,15 +150,29 @@ public final class ZirconClient {
 
     /**
      * Publishes only on top of the edition with the link {@code expectedPrevious}, or for null as the first edition.
-     * Otherwise fails with {@link TransferException.Reason#CONTENT_CHANGED}.
+     * Otherwise fails with {@link TransferException.Reason#CONTENT_CHANGED}. After a rollback to that link, a repeated call
+     * takes effect again, which {@link #publishAfterEdition} prevents.
      */
     public Edition publishEdition(NameKey key, FileLink content, @Nullable FileLink expectedPrevious)
             throws IOException {
-        String previous = expectedPrevious == null ? "" : expectedPrevious.toUri();
-        return readEdition(postJson(
-                "/v1/editions",
-                Map.of("key", NameKeyFile.toText(key), "editionLink", content.toUri(), "previous", previous),
-                JsonNode.class));
+        return postEdition(key, content, Map.of("previous", expectedPrevious == null ? "" : expectedPrevious.toUri()));
+    }
+
+    /**
+     * Publishes only if the name has had no other content since {@code base}, or for null as the first edition. Otherwise
+     * fails with {@link TransferException.Reason#CONTENT_CHANGED}.
+     */
+    public Edition publishAfterEdition(NameKey key, FileLink content, @Nullable Edition base) throws IOException {
+        return base == null
+                ? publishEdition(key, content, null)
+                : postEdition(key, content, Map.of("previous", base.link().toUri(), "previousEdition", base.number()));
+    }
+
+    private Edition postEdition(NameKey key, FileLink content, Map<String, Object> precondition) throws IOException {
+        Map<String, Object> fields = new HashMap<>(precondition);
+        fields.put("key", NameKeyFile.toText(key));
+        fields.put("editionLink", content.toUri());
+        return readEdition(postJson("/v1/editions", fields, JsonNode.class));
     }
 
     /** The newest edition of {@code name}. */
@@ -165,11 +180,9 @@ public final class ZirconClient {
         return readEdition(createGet("/v1/names/" + name.getId()).receiveJson());
     }
 
-    /** The permanent link of the newest edition of {@code name}, or empty if it has none. */
-    public Optional<FileLink> findEditionLink(FileLink name) throws IOException {
-        return createGet("/v1/names/" + name.getId())
-                .receiveJsonIfFound()
-                .map(json -> readEdition(json).link());
+    /** The newest edition of {@code name}, or empty if it has none. */
+    public Optional<Edition> findEdition(FileLink name) throws IOException {
+        return createGet("/v1/names/" + name.getId()).receiveJsonIfFound().map(ZirconClient::readEdition);
     }
 
     /** The permanent link of the newest edition if {@code link} is a name, and otherwise {@code link} itself. */

@@ -13,6 +13,7 @@ import org.zinder.zircon.core.collection.CollectionRoot;
 import org.zinder.zircon.core.collection.EditionWriter;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.name.Edition;
 import org.zinder.zircon.core.name.NameKey;
 import org.zinder.zircon.node.client.LocalFiles;
 import org.zinder.zircon.node.client.ProgressListener;
@@ -89,13 +90,15 @@ public final class CollectionPublisher {
         PackJournal journal = openJournal(update, key.getLink());
         LinkImporter importer = new LinkImporter(client);
         for (int attemptCount = 1; ; attemptCount++) {
-            FileLink base = findCurrentEdition(key).orElse(null);
+            Edition baseEdition = client.findEdition(key.getLink()).orElse(null);
+            FileLink base = baseEdition == null ? null : baseEdition.link();
             if (base != null) {
                 importer.pinEdition(key.getLink(), base);
             }
             Result result = saveEdition(base, update, importer, journal);
             try {
-                long number = client.publishEdition(key, result.link(), base).number();
+                long number = client.publishAfterEdition(key, result.link(), baseEdition)
+                        .number();
                 deleteJournal(journal);
                 return new Result(result.link(), result.name(), result.changes(), result.pageBytes(), number);
             } catch (TransferException e) {
@@ -108,7 +111,7 @@ public final class CollectionPublisher {
 
     /** Empty if the name has no edition yet. */
     public Optional<FileLink> findCurrentEdition(NameKey key) throws IOException {
-        return client.findEditionLink(key.getLink());
+        return client.findEdition(key.getLink()).map(Edition::link);
     }
 
     private @Nullable FileLink resolveBase(@Nullable FileLink base, LinkImporter importer) throws IOException {

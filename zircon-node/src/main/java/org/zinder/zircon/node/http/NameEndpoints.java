@@ -21,11 +21,13 @@ final class NameEndpoints {
     /** {@code key} is the text of a key file. */
     record KeyResponse(String link, String key) {}
 
-    /** {@code previous} is the link that the current edition must have, or empty if the name must have no edition. */
+    /** {@code previous} is the link that the current edition must have, or empty if the name must have no edition.
+     * {@code previousEdition} is the number of the edition with that link. */
     record EditionRequest(
             @Nullable String key,
             @Nullable String editionLink,
-            @Nullable String previous) {}
+            @Nullable String previous,
+            @Nullable Long previousEdition) {}
 
     record EditionResponse(String link, long edition, String editionLink) {
         EditionResponse(FileLink name, Edition edition) {
@@ -58,8 +60,21 @@ final class NameEndpoints {
         }
         NameKey key = NameKeyFile.parse(request.key());
         Edition edition = names.publishEdition(new NamePublisher.Request(
-                key, FileLink.parse(request.editionLink()), parsePrecondition(request.previous())));
+                key,
+                FileLink.parse(request.editionLink()),
+                parsePrecondition(request.previous()),
+                parseBaseNumber(request)));
         exchange.sendJson(HttpResponseStatus.CREATED, new EditionResponse(key.getLink(), edition));
+    }
+
+    private static long parseBaseNumber(EditionRequest request) {
+        if (!(request.previousEdition() instanceof Long number)) {
+            return NamePublisher.Request.NO_BASE_NUMBER;
+        }
+        if (request.previous() == null || request.previous().isEmpty()) {
+            throw Problem.badRequest("previousEdition needs the link of that edition in previous");
+        }
+        return new Edition(number, FileLink.parse(request.previous())).number();
     }
 
     private static NamePublisher.Precondition parsePrecondition(@Nullable String previous) {

@@ -108,6 +108,11 @@ public final class NameService {
                 throw new TransferException(
                         Reason.RETRY_LATER,
                         "the name has a later edition whose holders do not answer, and publishing now would replace it");
+            case Failure.LINEAGE_UNKNOWN ->
+                throw new TransferException(
+                        Reason.RETRY_LATER,
+                        "the name has changed, and its history does not show whether this request took effect; check its"
+                                + " newest edition, and publish again on top of that");
             case Failure.NETWORK_FULL -> throw TransferException.createNetworkFull();
             case Failure.CONFLICT ->
                 throw new TransferException(

@@ -52,6 +52,17 @@ class NameClientTest extends ClientFixture {
     }
 
     @Test
+    void repeatedPublicationDoesNotUndoARollback() throws IOException {
+        Edition first = client.publishAfterEdition(KEY, publishText("1"), null);
+        Edition second = client.publishAfterEdition(KEY, publishText("2"), first);
+        Edition rollback = client.publishEdition(KEY, first.link());
+
+        assertThat(client.publishAfterEdition(KEY, second.link(), first)).isEqualTo(second);
+        assertThat(client.resolveName(KEY.getLink())).isEqualTo(rollback);
+        assertThat(client.publishEdition(KEY, second.link())).isEqualTo(new Edition(4, second.link()));
+    }
+
+    @Test
     void publicationOnTopOfAnOutdatedEditionIsRefused() throws IOException {
         FileLink first = client.publishEdition(KEY, publishText("1"), null).link();
         Edition second = client.publishEdition(KEY, publishText("2"), first);

@@ -17,6 +17,7 @@ import org.zinder.zircon.core.name.Edition;
 import org.zinder.zircon.core.name.NameKey;
 import org.zinder.zircon.core.name.NameRecord;
 import org.zinder.zircon.core.name.Series.Kind;
+import org.zinder.zircon.node.identity.NameKeyFile;
 import tools.jackson.databind.JsonNode;
 
 class NameEndpointsTest {
@@ -55,6 +56,18 @@ class NameEndpointsTest {
             String id = server.publishFile("a.txt", NO_BODY);
             assertProblem(server.postJson(API_TOKEN, "/v1/editions", Map.of("editionLink", id)), 400);
             assertProblem(server.postJson(API_TOKEN, "/v1/editions", Map.of("key", "x", "editionLink", id)), 400);
+            for (Map.Entry<String, Integer> base : Map.of("", 1, id, 0).entrySet()) {
+                Map<String, Object> body = Map.of(
+                        "key",
+                        NameKeyFile.toText(key),
+                        "editionLink",
+                        id,
+                        "previous",
+                        base.getKey(),
+                        "previousEdition",
+                        base.getValue());
+                assertProblem(server.postJson(API_TOKEN, "/v1/editions", body), 400);
+            }
             assertProblem(server.get("/v1/names/x"), 400);
             assertProblem(server.get("/v1/names/" + id), 400);
 

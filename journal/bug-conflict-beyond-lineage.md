@@ -1,0 +1,11 @@
+# A repeat got 409 if the name's lineage ended early
+
+- **Found by:** a review of the fix for [a change that was applied twice](bug-change-applied-twice.md).
+- **Symptom:** The repeat of a request that had taken effect got 409, which means "no effect", after 63 later editions or one of 0.2.0.
+- **Cause:** A lineage that ended before the request's base counted as one without the request.
+- **Fix:** That gives retry-later. So that a stale request to an upgraded name still gets 409, the walk continues behind a claim of 0.2.0
+  with the highest claim on each number. An acknowledged edition has that claim. A match there is no proof, and gives retry-later.
+- **Cost:** A `previous` that is not among the last 64 editions of a longer name always gets 503. A command that is overtaken by that many
+  exits with 75, and its repeat builds on the newest edition.
+- **Tests:** `repeatBeyondTheLineageIsNoConflict` and `lineageOfAnOlderReleaseGivesAConflictOnlyIfNoClaimMatches` in
+  `PublicationOutcomeTest`.
