@@ -56,8 +56,8 @@ class NameEndpointsTest {
             String id = server.publishFile("a.txt", NO_BODY);
             assertProblem(server.postJson(API_TOKEN, "/v1/editions", Map.of("editionLink", id)), 400);
             assertProblem(server.postJson(API_TOKEN, "/v1/editions", Map.of("key", "x", "editionLink", id)), 400);
-            for (Map.Entry<String, Integer> base : Map.of("", 1, id, 0).entrySet()) {
-                Map<String, Object> body = Map.of(
+            for (Map.Entry<String, String> base : Map.of("", "1", id, "0").entrySet()) {
+                Map<String, String> body = Map.of(
                         "key",
                         NameKeyFile.toText(key),
                         "editionLink",
