@@ -45,6 +45,9 @@ final class SharedColor implements Closeable {
      * selected a color yet, the shared file stays locked until {@link #recordState} receives one.
      */
     synchronized @Nullable SavedState adoptColor(@Nullable SavedState ownState) throws IOException {
+        if (readCommittedState() instanceof SavedState shared && shared.hasColorConflict()) {
+            return shared;
+        }
         if (ownState != null && ownState.isColorCommitted()) {
             if (readCommittedState() instanceof SavedState shared && shared.color() != ownState.color()) {
                 throw new ConfigException(

@@ -59,6 +59,18 @@ class SharedColorTest {
     }
 
     @Test
+    void existingDataDirectoryStartsWithTheConflictOfAnotherReader() throws IOException {
+        SavedState green = createReaderState(Color.GREEN);
+        assertThat(createSharedColor(Role.READER).adoptColor(green)).isEqualTo(green);
+        Seed redSeed = createReaderState(Color.RED).entrySeed();
+        createSharedColor(Role.READER)
+                .recordState(new SavedState(Color.GREEN, redSeed, List.of(), List.of(), SizeHistory.UNKNOWN, null));
+
+        assertThat(createSharedColor(Role.READER).adoptColor(green).hasColorConflict())
+                .isTrue();
+    }
+
+    @Test
     void recordFollowsTheColorThatAnsweredTheFirstDial() throws IOException {
         SharedColor reader = createSharedColor(Role.READER);
         assertThat(reader.adoptColor(null)).isNull();
