@@ -7,10 +7,17 @@ seed served 17 chunks.
 
 **Cause.** Nothing about a seed of unknown color was saved until its dial had ended.
 
-**Fix.** Its address is on disk before the first datagram, and the next start dials it before any other.
+**Fix.** Its address is on disk before the first datagram, and the next start dials it before any other. While she has no color,
+the last seed that was silent also stays on disk, so one that was only paused gives her its color at the next start.
 
-**Test.** `ConfinementTest.addedSeedOfAnInterruptedDialDecidesTheColorAtTheNextStart`.
+**Tests.** `ConfinementTest.addedSeedOfAnInterruptedDialDecidesTheColorAtTheNextStart` and
+`addedSeedThatWasSilentDecidesTheColorIfItAnswersAtTheNextStart`.
+
+**Cost.** After a mistyped `--seed`, her next start waits 5 s for it. The first version could also
+[lock her out](bug-interrupted-dial-locks-out.md).
 
 **Open.** Such a seed that stays silent, or forwards the dial, has her address, and she never learns its color
-(`silentSeedOfUnknownColorSeesNoKeys`, expected to fail). Waiting for it would let one dead or mistyped seed lock her out.
-Never dialing one would end `--seed` for readers and all invites of 0.1.0.
+(`silentSeedOfUnknownColorSeesNoKeys`, expected to fail). No fix is possible while she may dial one. A dead address and a silent
+member send the same, nothing, and the member can be silent toward any node that she might ask. So she either reads in both cases,
+in a color that is wrong for 3 of 4 members, or in neither, and one dead or mistyped seed locks her out. Never dialing one would
+end `--seed` for readers and all invites of 0.1.0.

@@ -10,9 +10,23 @@ at each start, and skipped the pause of 30 s if it lost its ring position by a r
 **Fix.** A confined volunteer drops all Initials but its tester's. `state.json` records the confinement, with which it
 restarts. Without that record it pauses.
 
+At its first start it dials only the seeds of its color, if the invite lists two or more, until one fails. Its testers already
+had its color where the lookup found one.
+
 **Test.** `UnreachableVolunteerTest`.
 
-**Cost.** A restart takes 15 s longer if no node of its color answers.
+**Cost.** A restart takes 15 s longer if no node of its color answers, and a first start 5 s if its color's seeds are down.
 
-**Open.** The first start still contacts all colors (`firstStartContactsTheOwnColorOnly`, expected to fail), because its
-color may have no seed. So does a restart in a network of under 64 nodes, where its color may have no tester.
+**Open.** With fewer than 16 seeds some colors have none. Such a volunteer's first datagram must go to another color
+(`firstStartContactsTheOwnColorOnly`, expected to fail), and its certificate fixes its own. A restart in a network of under 64
+nodes contacts all colors too, since its color may have no tester.
+
+A confined first start was built for volunteers whose color has a seed, and dropped. With seeds of all colors, and 8 joiners of
+each kind:
+
+| Nodes | Unreachable joiners that contacted one color | Reachable joiners on the ring a minute after `ready` | Those `ready` without a ring position |
+|---|---|---|---|
+| 20 | 8 | 0 | 8 |
+| 120 | 8 | 8 | 4 |
+
+A joiner learns the network's size only from its peers, and without the patch all reachable ones took their position first.

@@ -177,6 +177,11 @@ public final class ProtocolNode {
                 counters.toMap());
     }
 
+    /** Runs {@code onStoppable}, possibly more than once, when no seed dial is open whose result {@link #stop} should save. */
+    public void prepareStop(Runnable onStoppable) {
+        ring.endSeedDials(onStoppable);
+    }
+
     /** Saves the state and closes all links. The host then stops running timers and callbacks. */
     public void stop() {
         saveState();
@@ -206,7 +211,7 @@ public final class ProtocolNode {
                                 ring.listKnownPeers(),
                                 savedSizeHistory,
                                 bulletins.findEncodedBulletin(),
-                                ring.getPendingSeed(),
+                                ring.getSeedToRedial(),
                                 tunnels.isConfinedVolunteer(),
                                 new SavedEvidence(ring.getSavedRoster(), storage.getSavedCustody())),
                         onDurable);

@@ -38,7 +38,8 @@ public interface StateStore {
      * @param guards the guard sample, in the order of preference
      * @param knownPeers nodes to join through when every seed is down
      * @param bulletin the newest signed bulletin, if the node has received one
-     * @param pendingSeed a seed of unknown color whose dial had begun and not ended, so that it may have a reader's address
+     * @param pendingSeed a seed of unknown color that may have a reader's address, because its dial had not ended or
+     *     was her last before she had a color
      * @param confined whether a volunteer was confined to its color, and no former ring neighbor could still name it
      */
     record SavedState(

@@ -41,6 +41,11 @@ public interface Transport {
         return 0;
     }
 
+    /** Whether the local socket has {@code address}, without any translation. False if that is unknown. */
+    default boolean isLocalAddress(InetSocketAddress address) {
+        return false;
+    }
+
     /** Sends a few datagrams to {@code address}, so that the local NAT admits a dial from there. */
     void punchHole(InetSocketAddress address);
 

@@ -20,6 +20,7 @@ import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -35,6 +36,9 @@ final class Bootstrap {
 
     /** Each round that reaches no seed doubles the wait. If half of the seeds are down, one in 64 joins needs a third. */
     private static final int SEEDS_PER_ROUND = 3;
+
+    /** A single seed may answer every lookup with invented contacts. */
+    private static final int MIN_OWN_COLOR_SEED_COUNT = 2;
 
     /** Once a node has links, it contacts a seed in one round of this many, which keeps the seeds' load low. */
     private static final int ROUNDS_PER_SEED_CONTACT = 16;
@@ -73,6 +77,7 @@ final class Bootstrap {
     private int mergingNodeCount;
     private int nextSeedIndex;
     private boolean entered;
+    private boolean seedDialFailed;
     private boolean urgent = true;
 
     Bootstrap(
@@ -193,11 +198,23 @@ final class Bootstrap {
 
     private void dialSeeds(int count) {
         linkedSeeds.values().removeIf(Peer::isClosed);
-        List<InetSocketAddress> addresses = seeds.listAddresses();
+        List<InetSocketAddress> addresses = listSeedsToDial();
         for (int remaining = Math.min(count, addresses.size()); remaining > 0; remaining--) {
             nextSeedIndex = (nextSeedIndex + 1) % addresses.size();
             dialSeed(addresses.get(nextSeedIndex));
         }
+    }
+
+    /** A joiner may turn out to be unreachable, and then only its own color should have its address ({@code unlinkable}). */
+    private List<InetSocketAddress> listSeedsToDial() {
+        if (peers.isOnRing() || seedDialFailed || seeds.hasAddedSeeds()) {
+            return seeds.listAddresses();
+        }
+        List<InetSocketAddress> ofOwnColor = seeds.getAuthoritySeeds().stream()
+                .filter(seed -> seed.hasColor(peers.getSelf().color()))
+                .map(Seed::address)
+                .toList();
+        return ofOwnColor.size() < MIN_OWN_COLOR_SEED_COUNT ? seeds.listAddresses() : ofOwnColor;
     }
 
     private void dialSeed(InetSocketAddress seed) {
@@ -206,6 +223,7 @@ final class Bootstrap {
         } else if (dialedSeeds.add(seed)) {
             dialer.dial(seed, peer -> {
                 dialedSeeds.remove(seed);
+                seedDialFailed |= peer == null;
                 if (peer != null) {
                     linkedSeeds.put(seed, peer);
                     enterThrough(peer);
@@ -215,7 +233,8 @@ final class Bootstrap {
     }
 
     /** Dialing a linked seed again would replace the link and break its tunnels. A seed may be a host name. */
-    private @Nullable Peer findLinkedSeed(InetSocketAddress seed) {
+    @Nullable
+    Peer findLinkedSeed(InetSocketAddress seed) {
         return peers.getPeers().stream()
                 .filter(peer ->
                         peer.isOnRing() && isSameAddress(peer.getContact().address(), seed))

@@ -67,6 +67,7 @@ final class ConfinedBootstrap {
 
     private int openSeedDialCount;
     private @Nullable Member respondingSeed;
+    private @Nullable Runnable seedDialsEndedListener;
     private int failedRoundCount;
     private boolean everLinked;
 
@@ -114,8 +115,19 @@ final class ConfinedBootstrap {
     }
 
     @Nullable
-    InetSocketAddress getPendingSeed() {
-        return readerColor.getPendingSeed();
+    InetSocketAddress getSeedToRedial() {
+        return readerColor.getSeedToRedial();
+    }
+
+    /**
+     * Starts no further seed dial, and runs {@code onEnded} once a reader with a color has none open to a seed of unknown
+     * color. The next start would have to repeat that dial, and so cause a color conflict even if this one never arrived.
+     */
+    void endSeedDials(Runnable onEnded) {
+        seedDialsEndedListener = onEnded;
+        if (!readerColor.isCommitted() || readerColor.getPendingSeed() == null || openSeedDialCount == 0) {
+            onEnded.run();
+        }
     }
 
     @Nullable
@@ -171,7 +183,10 @@ final class ConfinedBootstrap {
         List<Seed> identified = seeds.listEntryCandidates().stream()
                 .filter(seed -> seed.identity() != null)
                 .toList();
-        if (!readerColor.isCommitted() && getPendingSeed() == null && openSeedDialCount == 0 && !identified.isEmpty()) {
+        if (!readerColor.isCommitted()
+                && readerColor.getPendingSeed() == null
+                && openSeedDialCount == 0
+                && !identified.isEmpty()) {
             readerColor.commitToSeed(identified.get(host.random().nextInt(identified.size())));
         }
     }
@@ -180,7 +195,7 @@ final class ConfinedBootstrap {
         if (openSeedDialCount > 0) {
             return;
         }
-        if (getPendingSeed() instanceof InetSocketAddress pending) {
+        if (readerColor.getPendingSeed() instanceof InetSocketAddress pending) {
             dialSeeds(new ArrayDeque<>(List.of(new Seed(pending, null))), 1);
             return;
         }
@@ -226,6 +241,9 @@ final class ConfinedBootstrap {
                     addressee -> dialer.dial(seed.address(), addressee, peer -> {
                         hedge.cancel();
                         onSeedDialEnded(seed, peer, candidates);
+                        if (seedDialsEndedListener != null) {
+                            seedDialsEndedListener.run();
+                        }
                     }));
         }
     }
@@ -250,12 +268,17 @@ final class ConfinedBootstrap {
             candidates.clear();
             readerColor.commitToSeed(new Seed(seed.address(), Seed.Identity.of(respondingSeed)));
         } else {
+            if (seed.identity() == null) {
+                readerColor.saveState(() -> {});
+            }
             dialSeeds(candidates, 1);
         }
     }
 
     private boolean canDialNextSeed(Deque<Seed> candidates) {
-        return candidates.peekFirst() instanceof Seed next && (next.identity() != null || openSeedDialCount == 0);
+        return seedDialsEndedListener == null
+                && candidates.peekFirst() instanceof Seed next
+                && (next.identity() != null || openSeedDialCount == 0);
     }
 
     private boolean isOtherColor(Member member) {

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
@@ -12,6 +13,7 @@ import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.PeerStatus;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.support.Alarm;
 
 /**
@@ -19,6 +21,9 @@ import org.zinder.zircon.core.support.Alarm;
  * lies about their source, must not get its own address signed. So only peers that are linked at the address which they
  * state themselves have a vote, and one vote is not enough. Joiners that one member forwards appear at its IP address and
  * could confirm each other, so a peer at the IP address for which it votes counts only if no port is translated.
+ *
+ * <p>A member with several IP addresses passes those checks. So a translated address also needs two votes from peers
+ * that nobody forwards: seeds at their listed addresses, and peers at addresses that they have signed by this rule.
  */
 final class OwnContact {
     private static final int MIN_VOTE_COUNT = 2;
@@ -26,11 +31,16 @@ final class OwnContact {
     private final Cryptography cryptography;
     private final Transport transport;
     private final PeerTable peers;
+    private final SeedList seeds;
+    private final Function<InetSocketAddress, @Nullable Peer> seedFinder;
     private final Alarm updateAlarm;
     private @Nullable ContactNotice notice;
     private int guardLoad;
 
-    OwnContact(Host host, PeerTable peers) {
+    /** {@code seedFinder} returns the peer that is linked at a seed's address. */
+    OwnContact(Host host, PeerTable peers, SeedList seeds, Function<InetSocketAddress, @Nullable Peer> seedFinder) {
+        this.seeds = seeds;
+        this.seedFinder = seedFinder;
         this.cryptography = host.cryptography();
         this.transport = host.transport();
         this.peers = peers;
@@ -61,13 +71,14 @@ final class OwnContact {
 
     private void updateNotice() {
         InetSocketAddress confirmed = findConfirmedAddress();
+        ContactNotice signed = notice != null && notice.addressProof() != null ? notice : null;
         ContactNotice current;
-        if (notice != null
-                && notice.addressProof() != null
-                && (confirmed == null || confirmed.equals(notice.address()))) {
-            current = new ContactNotice(notice.address(), notice.addressProof(), guardLoad);
-        } else if (confirmed != null) {
+        if (confirmed != null
+                && (signed == null || !confirmed.equals(signed.address()))
+                && isIndependentlyConfirmed(confirmed)) {
             current = new ContactNotice(confirmed, cryptography.signAddress(confirmed), guardLoad);
+        } else if (signed != null) {
+            current = new ContactNotice(signed.address(), signed.addressProof(), guardLoad);
         } else if (peers.findPublicAddress() instanceof InetSocketAddress unconfirmed) {
             current = new ContactNotice(unconfirmed, null, guardLoad);
         } else {
@@ -75,6 +86,32 @@ final class OwnContact {
         }
         notice = current;
         peers.getPeers().forEach(peer -> peer.sendContactNoticeIfNeeded(current));
+    }
+
+    /** With one seed and all other nodes behind NAT, no second vote could ever exist. */
+    private boolean isIndependentlyConfirmed(InetSocketAddress address) {
+        if (transport.isLocalAddress(address) || seeds.getAuthoritySeeds().size() < MIN_VOTE_COUNT) {
+            return true;
+        }
+        List<@Nullable Peer> linkedSeeds = seeds.getAuthoritySeeds().stream()
+                .<@Nullable Peer>map(seed -> seedFinder.apply(seed.address()))
+                .toList();
+        long voteCount = peers.getPeers().stream()
+                .filter(peer -> peer.isOnRing()
+                        && peer.getStatus() instanceof PeerStatus status
+                        && status.observedAddress().equals(address))
+                .filter(peer -> linkedSeeds.contains(peer) || isLinkedAtSignedAddress(peer))
+                .map(peer -> peer.getMember().id())
+                .distinct()
+                .limit(MIN_VOTE_COUNT)
+                .count();
+        return voteCount == MIN_VOTE_COUNT;
+    }
+
+    private boolean isLinkedAtSignedAddress(Peer peer) {
+        return peer.getContactNotice() instanceof ContactNotice stated
+                && stated.addressProof() instanceof Opaque proof
+                && cryptography.verifyAddress(peer.getContact(), proof);
     }
 
     /** Nodes that share a machine see each other at the ports of their sockets. */

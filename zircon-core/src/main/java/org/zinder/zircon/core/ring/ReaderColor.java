@@ -18,6 +18,7 @@ final class ReaderColor {
     private final Consumer<Runnable> stateSaver;
     private @Nullable Seed entrySeed;
     private @Nullable InetSocketAddress pendingSeed;
+    private @Nullable InetSocketAddress lastUnknownSeed;
     private @Nullable Runnable deferredDial;
     private boolean committed = true;
     private boolean committedBeforeStart = true;
@@ -79,6 +80,12 @@ final class ReaderColor {
         return pendingSeed;
     }
 
+    /** The seed to dial first after a restart. While she has no color, one that was silent can still give her its own. */
+    @Nullable
+    InetSocketAddress getSeedToRedial() {
+        return pendingSeed != null || committed ? pendingSeed : lastUnknownSeed;
+    }
+
     /**
      * Runs {@code dial} with the members that may answer at {@code seed}. Her very first dial admits any color, since she
      * can still take it. The address of a seed of unknown color is on disk first, because the process may end at any time.
@@ -89,6 +96,7 @@ final class ReaderColor {
             dial.accept(isFirstDial() ? Addressee.ANY_MEMBER : new Addressee.OfColor(identity.color()));
         } else {
             pendingSeed = seed.address();
+            lastUnknownSeed = pendingSeed;
             deferredDial = () -> dial.accept(Addressee.ANY_MEMBER);
             saveState(() -> {});
         }

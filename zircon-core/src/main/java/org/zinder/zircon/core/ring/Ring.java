@@ -76,7 +76,7 @@ public final class Ring implements RingView {
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
         this.bootstrap =
                 new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, this::isNetworkIntact);
-        this.ownContact = new OwnContact(host, peers);
+        this.ownContact = new OwnContact(host, peers, seeds, bootstrap::findLinkedSeed);
         this.guardDirectory = new GuardDirectory(host, peers, router, this::rememberVerified);
         this.confinedBootstrap = new ConfinedBootstrap(host, peers, dialer, seeds, guardDirectory, listener::saveState);
         TesterSelector testers =
@@ -142,8 +142,13 @@ public final class Ring implements RingView {
         return confinedBootstrap.getEntrySeed();
     }
 
-    public @Nullable InetSocketAddress getPendingSeed() {
-        return confinedBootstrap.getPendingSeed();
+    public @Nullable InetSocketAddress getSeedToRedial() {
+        return confinedBootstrap.getSeedToRedial();
+    }
+
+    /** See {@link ConfinedBootstrap#endSeedDials}. */
+    public void endSeedDials(Runnable onEnded) {
+        confinedBootstrap.endSeedDials(onEnded);
     }
 
     /** The ring neighbors and this node. */

@@ -133,6 +133,11 @@ public final class LinkFixture {
         }
 
         @Override
+        public boolean isLocalAddress(InetSocketAddress address) {
+            return address.equals(createAddress(0));
+        }
+
+        @Override
         public void punchHole(InetSocketAddress address) {}
 
         @Override

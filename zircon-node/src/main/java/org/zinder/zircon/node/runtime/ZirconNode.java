@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ApiEndpoint;
@@ -37,6 +40,9 @@ public final class ZirconNode implements AutoCloseable {
     private static final long MAX_NATIVE_BYTES = 256 << 20;
     private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration STATE_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Covers a seed dial and the save that precedes it. */
+    private static final Duration STOP_TIMEOUT = Transport.DIAL_TIMEOUT.plusSeconds(3);
 
     private final ResourceStack resources;
     private final NodeLoop loop;
@@ -243,6 +249,11 @@ public final class ZirconNode implements AutoCloseable {
     }
 
     private void stopProtocol() {
+        CompletableFuture<Boolean> stoppable = new CompletableFuture<>();
+        loop.runAndWait(() -> protocol.prepareStop(() -> stoppable.complete(true)));
+        stoppable
+                .completeOnTimeout(false, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
         loop.runAndWait(() -> {
             loop.stop();
             chunkNetwork.stop();

@@ -14,6 +14,8 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -182,6 +184,18 @@ public final class QuicTransport implements Transport, AutoCloseable {
     @Override
     public int getLocalPort() {
         return localAddress.getPort();
+    }
+
+    @Override
+    public boolean isLocalAddress(InetSocketAddress address) {
+        if (!localAddress.getAddress().isAnyLocalAddress() || address.getPort() != localAddress.getPort()) {
+            return address.equals(localAddress);
+        }
+        try {
+            return NetworkInterface.getByInetAddress(address.getAddress()) != null;
+        } catch (SocketException noInterfaceIsUp) {
+            return false;
+        }
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,9 +21,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigKey;
 import org.zinder.zircon.node.config.ConfigLoader;
@@ -73,6 +79,28 @@ class ZirconNodeTest {
             assertThat(node.getStatus().role()).isEqualTo("reader");
             assertThat(new DataDirectory(dataDirectory).getChunkStorePath()).doesNotExist();
         }
+    }
+
+    /** The next start would dial a pending seed first, and stop with {@code color_conflict} if it has another color. */
+    @Test
+    void readerWithAColorLeavesNoPendingSeedWhenClosedDuringItsDial() throws IOException {
+        Invite invite = Authority.createInMemory(seeds, 12).mintInvite(Role.READER);
+        Path inviteFile = directory.resolve("reader.invite");
+        invite.write(inviteFile);
+        Path stateFile = SharedStateFile.resolveFile(directory, invite, ".json");
+        Seed entrySeed = new Seed(seeds.getFirst(), new Seed.Identity(new NodeId(1, 2), Color.RED));
+        FileStateStore.writeState(
+                stateFile,
+                new StateStore.SavedState(Color.RED, entrySeed, List.of(), List.of(), SizeHistory.UNKNOWN, null));
+
+        try (DatagramSocket addedSeed = new DatagramSocket(Addresses.parse("127.0.0.1:0"));
+                var _ = ZirconNode.startReader(
+                        inviteFile, directory, List.of(Addresses.parse("127.0.0.1:" + addedSeed.getLocalPort())))) {
+            addedSeed.receive(new DatagramPacket(new byte[1], 1));
+            assertThat(FileStateStore.readState(stateFile).pendingSeed()).isNotNull();
+        }
+
+        assertThat(FileStateStore.readState(stateFile).pendingSeed()).isNull();
     }
 
     @Test

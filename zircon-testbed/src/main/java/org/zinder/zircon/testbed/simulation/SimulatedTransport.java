@@ -59,6 +59,11 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
+    public boolean isLocalAddress(InetSocketAddress address) {
+        return process.node.getConditions().natKind() == NatKind.NONE && address.equals(process.node.getAddress());
+    }
+
+    @Override
     public void punchHole(InetSocketAddress address) {
         SimulatedNode target = process.node.network.findNode(address);
         if (target == null) {

@@ -21,6 +21,7 @@ import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.StateStore;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.ContactNotice;
 import org.zinder.zircon.core.message.FetchResult;
@@ -384,6 +385,24 @@ class ConfinementTest {
         network.runFor(Duration.ofMillis(10));
         assertThat(Networks.getStatus(reader).counters()).containsEntry("dials", 1L);
         reader.crash();
+
+        network.setSettingsOperator(settings -> settings);
+        restartAndJoin(reader);
+
+        assertThat(contacted).allMatch(node -> node.getMember().color() == Color.GREEN);
+    }
+
+    @Test
+    void addedSeedThatWasSilentDecidesTheColorIfItAnswersAtTheNextStart() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0));
+        setAddedSeed(5);
+        getNodes(5).forEach(SimulatedNode::pause);
+        reader.start();
+        network.runFor(Transport.DIAL_TIMEOUT.plusMillis(100));
+        assertThat(Networks.getStatus(reader).counters()).containsEntry("dial_failures", 1L);
+        reader.stop();
+        getNodes(5).forEach(SimulatedNode::resume);
 
         network.setSettingsOperator(settings -> settings);
         restartAndJoin(reader);

@@ -49,8 +49,32 @@ class UnreachableVolunteerTest {
     }
 
     @Test
+    void firstStartContactsTheOwnColorOnlyIfThatHasSeeds() {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 120);
+        for (int count = 0; count < Color.COUNT; count++) {
+            contactedColors.clear();
+            addVolunteer(List.copyOf(network.getNodes().subList(0, 2 * Color.COUNT)));
+
+            assertThat(contactedColors).containsExactly(volunteer.getMember().color());
+        }
+    }
+
+    @Test
+    void firstStartJoinsThroughOtherColorsIfTheOwnSeedsAreDown() {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 40);
+        List<SimulatedNode> seeds = List.copyOf(network.getNodes().subList(0, 2 * Color.COUNT));
+        seeds.stream().filter(seed -> seed.getMember().color() == Color.RED).forEach(SimulatedNode::crash);
+
+        addVolunteer(seeds);
+
+        assertThat(volunteer.getMember().color()).isEqualTo(Color.RED);
+        assertThat(hasTunnel()).isTrue();
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "a volunteer joins through any color until it has learned that it is unreachable",
+            value =
+                    "a volunteer without seeds of its color joins through another before it knows that it is unreachable",
             withExceptions = AssertionError.class)
     void firstStartContactsTheOwnColorOnly() {
         startVolunteer(40);
@@ -162,8 +186,16 @@ class UnreachableVolunteerTest {
 
     private void startVolunteer(int nodeCount) {
         network = Networks.startNetwork(1, NetworkProfile.REFERENCE, nodeCount);
+        addVolunteer(List.of());
+    }
+
+    /** Without {@code identifiedSeeds} the volunteer has the network's seeds, and does not know their colors. */
+    private void addVolunteer(List<SimulatedNode> identifiedSeeds) {
         volunteer = network.createNode(
                 Role.VOLUNTEER, network.getNodes().getFirst().getConditions().withNat(NatKind.SYMMETRIC));
+        if (!identifiedSeeds.isEmpty()) {
+            volunteer.setIdentifiedSeeds(identifiedSeeds);
+        }
         network.setObserver((sender, receiver, _) -> {
             if (sender.equals(volunteer)) {
                 contactedColors.add(receiver.getMember().color());
