@@ -22,10 +22,11 @@ neighbor, and their mean delay is 15 minutes instead of 20.
 **Cost.** Slow nodes now download decoys. The bound on a node's decoy bytes is 2.7 times as high (computed). The effect on
 latency was not measured. Nodes of 0.2.0 ignore the offers.
 
-**Open.** A guard still tells who owns a tunnel, by counting tunnels or by closing one
-(`closingATunnelDoesNotRevealItsOwner`, expected to fail). Random request ids would not help, since they count only requests
-on the guard's own link, all of which it sees. [No design that was
-tried](decoy-downloads.md#making-own-and-relayed-traffic-alike) hid the owner.
+**Open.** A guard still tells who owns a tunnel, by counting tunnels (`countingTunnelsDoesNotRevealTheirOwner`, expected to
+fail) and from the timing of a download, though [no longer by closing one](bug-closed-tunnel-reveals-owner.md). Random request ids
+would not help, since they count only requests on the guard's own link, all of which it sees. [No design that was
+tried](decoy-downloads.md#making-own-and-relayed-traffic-alike) hid the owner. Constant-rate links would. A 7 MB document in 2 s
+takes 3.5 MB/s, which each node would have to send all the time: 300 GB a day, and more than the 2.5 MB/s uplink of `reference`.
 
 The guess from the handshake's timing, whose limit is 60%, was 62.3% of 345 trials on `mixed` at 200 nodes, with and without
 the fix, and 56.9% of 1,810 at 1,000 nodes. The audit measures it on an idle network. With the patch's decoys running, it was

@@ -60,6 +60,10 @@ public final class TunnelPool {
     private final List<Tunnel> active = new ArrayList<>();
     private final List<Tunnel> expired = new ArrayList<>(0);
     private final List<Tunnel> draining = new ArrayList<>(0);
+
+    /** Unused tunnels that broke before their expiry. They count for their guard until then. */
+    private final List<Tunnel> broken = new ArrayList<>(0);
+
     private final List<Peer> buildingGuards = new ArrayList<>(0);
     private final List<Peer> failedGuards = new ArrayList<>(0);
     private int delayedCloseCount;
@@ -139,10 +143,13 @@ public final class TunnelPool {
             // A mass failure breaks most tunnels at once. Probing all of them finds the survivors in one round trip.
             case LATE -> active.forEach(Tunnel::probe);
             case CLOSED -> {
-                expired.remove(tunnel);
+                boolean wasExpired = expired.remove(tunnel);
                 draining.remove(tunnel);
                 if (active.remove(tunnel)) {
                     counters.increment(Counters.Event.TUNNELS_BROKEN);
+                    if (!wasExpired && tunnel.owner == null && broken.size() < TARGET_COUNT) {
+                        broken.add(tunnel);
+                    }
                 }
                 maintainSoon();
             }
@@ -191,6 +198,7 @@ public final class TunnelPool {
                 .filter(guard ->
                         !guard.isSuspected() && Collections.frequency(failedGuards, guard) < MAX_GUARD_FAILURES)
                 .filter(guard -> current.stream().noneMatch(tunnel -> tunnel.getGuard() == guard))
+                .filter(guard -> countBroken(guard) == 0)
                 .count();
         int missingCount =
                 Math.max(Math.max(TARGET_COUNT - current.size(), MIN_FREE_COUNT - unownedCount), unusedGuardCount);
@@ -225,20 +233,31 @@ public final class TunnelPool {
         });
     }
 
-    /** The responsive guard with the fewest tunnels that are free for a new file. */
+    /**
+     * The responsive guard with the fewest tunnels that are free for a new file. A broken tunnel's replacement goes to
+     * another guard, or its own could close a tunnel and learn from the next offer that its neighbor is the owner.
+     */
     private @Nullable Peer selectGuard() {
         List<Peer> guards = new ArrayList<>(tunnels.listLinkedGuards());
         guards.removeIf(guard ->
                 guard.isSuspected() || Collections.frequency(buildingGuards, guard) >= MAX_FREE_TUNNELS_PER_GUARD);
         Collections.shuffle(guards, host.random());
-        return guards.stream().min(Comparator.comparingInt(this::getGuardRank)).orElse(null);
+        return guards.stream()
+                .min(Comparator.comparingInt(this::getGuardRank).thenComparingInt(this::countBroken))
+                .orElse(null);
     }
 
     private int getGuardRank(Peer guard) {
         int penalty = Collections.frequency(failedGuards, guard) / MAX_GUARD_FAILURES * TARGET_COUNT;
         return Collections.frequency(buildingGuards, guard)
                 + listFreeTunnels(guard).size()
+                + countBroken(guard)
                 + penalty;
+    }
+
+    private int countBroken(Peer guard) {
+        return (int)
+                broken.stream().filter(tunnel -> tunnel.getGuard() == guard).count();
     }
 
     private List<Tunnel> listFreeTunnels(Peer guard) {
@@ -305,6 +324,9 @@ public final class TunnelPool {
     private void scheduleExpiry(Tunnel tunnel, Duration meanLifetime) {
         host.scheduler().schedule(Alarm.addJitter(meanLifetime, host.random()), () -> {
             failedGuards.clear();
+            if (broken.remove(tunnel)) {
+                maintainSoon();
+            }
             expireTunnel(tunnel);
         });
     }

@@ -88,13 +88,22 @@ public final class HostTap {
 
         @Override
         public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Link> callback) {
+            Interceptor.DialTarget target = interceptor.onDial(new Interceptor.DialTarget(address, addressee));
             host.transport()
-                    .dial(address, addressee, link -> callback.accept(link == null ? null : new TappedLink(link)));
+                    .dial(
+                            target.address(),
+                            target.addressee(),
+                            link -> callback.accept(link == null ? null : new TappedLink(link)));
         }
 
         @Override
         public int getLocalPort() {
             return host.transport().getLocalPort();
+        }
+
+        @Override
+        public boolean isLocalAddress(InetSocketAddress address) {
+            return host.transport().isLocalAddress(address);
         }
 
         @Override

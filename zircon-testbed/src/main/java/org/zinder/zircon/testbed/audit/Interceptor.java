@@ -1,14 +1,24 @@
 package org.zinder.zircon.testbed.audit;
 
+import java.net.InetSocketAddress;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.Opaque;
 
 /** Observes or changes the traffic of one node, on that node's thread. The defaults change nothing. */
 public interface Interceptor {
     Interceptor NONE = new Interceptor() {};
+
+    /** The arguments of a dial. */
+    record DialTarget(InetSocketAddress address, Addressee addressee) {}
+
+    /** Returns what is dialed instead of {@code target}. */
+    default DialTarget onDial(DialTarget target) {
+        return target;
+    }
 
     /** Returns the message that is sent instead of {@code message}. */
     default Message onSend(Link link, Message message) {

@@ -27,6 +27,7 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
 final class OriginExperiment {
     private static final double MAX_FIELD_PRECISION = 0.55;
     private static final double MAX_HANDSHAKE_PRECISION = 0.60;
+    private static final double MAX_REBUILD_PRECISION = 0.70;
     private static final double MAX_READER_PRECISION = 0.70;
 
     /** Every node replaces all its tunnels in this time. */
@@ -122,14 +123,23 @@ final class OriginExperiment {
     }
 
     private Finding measureRebuilds() {
+        Share measured = breakTunnels();
+        var _ = network.installInterceptors(ImmediateRebuilder::new);
+        return new Finding(
+                "owner guessed by closing a tunnel and timing the next offer",
+                measured,
+                MAX_REBUILD_PRECISION,
+                breakTunnels());
+    }
+
+    private Share breakTunnels() {
+        long startNanos = network.simulator.getNanoTime();
         for (int count = 0; count < BREAK_COUNT; count++) {
             observers.forEach(observer -> observer.breakTunnel(network.getRandom()));
             network.simulator.runFor(REACTION_TIME);
         }
-        return Finding.createReported(
-                "owner guessed by closing a tunnel and timing the next offer",
-                measure(listTunnels(tunnel -> tunnel.brokenAtNanos >= 0), tunnel ->
-                        new double[] {tunnel.rebuildDelay}));
+        return measure(listTunnels(tunnel -> tunnel.brokenAtNanos >= startNanos), tunnel ->
+                new double[] {tunnel.rebuildDelay});
     }
 
     /** Plain greedy routing, in which the reader's hop limit is a known constant. */
@@ -183,6 +193,42 @@ final class OriginExperiment {
                 samples.add(new Sample(link.getRemoteMember().equals(readerByKey.get(key)), hopLimit));
             }
             protocol.onMessage(message);
+        }
+    }
+
+    /** Makes an owner send an offer to a guard as soon as that has closed one of its tunnels, as release 0.2.0 did. */
+    private final class ImmediateRebuilder implements Interceptor {
+        private final SimulatedNode node;
+        private final StemObserver observer;
+
+        /** The offers of this node's own tunnels, by guard and tunnel id. */
+        private final Map<Map.Entry<Member, Integer>, Query.OpenTunnel> ownOffers = new HashMap<>();
+
+        ImmediateRebuilder(SimulatedNode node) {
+            this.node = node;
+            this.observer = observers.get(node.getIndex());
+            for (SimulatedNode guard : network.listGuards(node)) {
+                observers.get(guard.getIndex()).observations.stream()
+                        .filter(tunnel -> tunnel.fromOwner
+                                && network.getRemoteNode(tunnel.link).equals(node))
+                        .forEach(tunnel -> ownOffers.put(Map.entry(guard.getMember(), tunnel.tunnelId), tunnel.query));
+            }
+        }
+
+        @Override
+        public Message onSend(Link link, Message message) {
+            return observer.onSend(link, message);
+        }
+
+        @Override
+        public void onReceive(Link link, Message message, Link.Listener protocol) {
+            observer.onReceive(link, message, protocol);
+            if (message instanceof Message.TunnelClose(int tunnelId, boolean towardExit)
+                    && !towardExit
+                    && ownOffers.remove(Map.entry(link.getRemoteMember(), tunnelId))
+                            instanceof Query.OpenTunnel offer) {
+                network.getTap(node).sendRequest(link, offer, _ -> {});
+            }
         }
     }
 

@@ -62,6 +62,9 @@ final class ReaderExperiment {
         seeds.forEach(seed -> network.getTap(seed)
                 .setInterceptor(new ContactForger(seed, seeds.get((seed.getIndex() + 1) % seeds.size()))));
         measureGroups(", with seeds that forge contacts", measureControl(ReaderExperiment::acceptForgedContacts));
+
+        seeds.forEach(seed -> network.getTap(seed).setInterceptor(Interceptor.NONE));
+        findings.addAll(new RestartExperiment(network, this::createNodes).run(nodeCount));
         return findings;
     }
 

@@ -42,13 +42,13 @@ class AuditTest {
     void ownerGuessesStayFarBelowTheirControls() throws Exception {
         List<Finding> findings = getOriginFindings();
 
-        // An owner replaces a closed tunnel at once, so a low figure means that the observer misses immediate
+        // This control replaces a closed tunnel at once, so a low figure means that the observer misses immediate
         // reactions.
-        assertThat(findings.getLast().measured().value()).isGreaterThan(0.9);
+        assertThat(findings.getLast().control().value()).isGreaterThan(0.9);
         assertThat(findings)
                 .filteredOn(finding ->
                         finding.limit() != null && finding.description().startsWith("owner"))
-                .hasSize(2)
+                .hasSize(3)
                 .allSatisfy(finding -> {
                     assertThat(finding.measured().value()).isLessThan(0.7);
                     assertThat(finding.control().value()).isGreaterThan(0.7);
@@ -76,11 +76,19 @@ class AuditTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an owner replaces a closed tunnel at once, through the same guard",
-            withExceptions = AssertionError.class)
     void closingATunnelDoesNotRevealItsOwner() throws Exception {
         assertThat(getOriginFindings().getLast().measured().value()).isLessThan(0.7);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "some guard links relay nothing, so a link with few tunnels has mostly its owner's",
+            withExceptions = AssertionError.class)
+    void countingTunnelsDoesNotRevealTheirOwner() throws Exception {
+        assertThat(getOriginFindings())
+                .filteredOn(finding -> finding.description().contains("number of tunnels"))
+                .singleElement()
+                .satisfies(finding -> assertThat(finding.measured().value()).isLessThan(0.7));
     }
 
     @Test
