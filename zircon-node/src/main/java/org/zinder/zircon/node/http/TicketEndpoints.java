@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
@@ -48,11 +49,13 @@ final class TicketEndpoints {
     /** {@code link} is pasted text, and {@code path} is relative to any path in it. */
     record TicketRequest(@Nullable String link, @Nullable String path) {}
 
-    /** {@code link} and {@code id} have no path, and {@code path} is relative to them. */
+    /** {@code link} and {@code id} have no path, and {@code path} is relative to them. {@code requestedLink} differs
+     * from {@code link} if it is a name. */
     record TicketResponse(
             String ticket,
             String url,
             String link,
+            String requestedLink,
             String id,
             String path,
             boolean directory,
@@ -84,7 +87,8 @@ final class TicketEndpoints {
             Ticket ticket = new Ticket(
                     resource, new AtomicLong(), new ByteCoverage(), new AtomicBoolean(), new AtomicReference<>());
             keepPublicationOpen(ticket);
-            exchange.sendJson(HttpResponseStatus.CREATED, createResponse(tickets.issueToken(ticket), resource));
+            exchange.sendJson(
+                    HttpResponseStatus.CREATED, createResponse(tickets.issueToken(ticket), resource, target.link()));
         }
     }
 
@@ -170,12 +174,13 @@ final class TicketEndpoints {
         });
     }
 
-    private static TicketResponse createResponse(String token, Resource resource) {
+    private static TicketResponse createResponse(String token, Resource resource, FileLink requestedLink) {
         LinkTarget target = resource.target();
         return new TicketResponse(
                 token,
                 URL_PREFIX + token,
                 target.link().toUri(),
+                requestedLink.toUri(),
                 target.link().getId(),
                 target.path(),
                 resource.directory(),

@@ -36,6 +36,18 @@ class EditionBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void searchUsesTheNewestEditionAlsoIfThatLacksTheOpenedFile() throws IOException {
+        publishEdition(Map.of("draft.txt", "Draft text", "other.txt", ""));
+        browser.openLink(key.getLink().toUri() + "/draft.txt");
+        browser.waitForText(".text", "Draft text");
+        browser.clickButton("Back to the collection");
+        browser.waitForText(".row", "draft.txt");
+        publishEdition(Map.of("final.txt", "", "other.txt", ""));
+        browser.waitForElement("#filter").sendKeys("final", Keys.ENTER);
+        browser.waitForText(".row", "final.txt");
+    }
+
+    @Test
     void returningToANameShowsItsNewestEdition() throws IOException {
         publishEdition(Map.of("a.txt", "First text"));
         browser.openLink(key.getLink().toUri());

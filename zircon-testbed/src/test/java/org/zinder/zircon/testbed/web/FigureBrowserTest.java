@@ -26,10 +26,17 @@ class FigureBrowserTest extends BrowserTestBase {
             <svg xmlns="http://www.w3.org/2000/svg" style="display: none"><defs>
             <path id="shape" d="M0 0h70v20H0z" fill="lime"/><use id="glyph" href="#shape"/></defs></svg>
             <svg xmlns="http://www.w3.org/2000/svg" id="use" width="70" height="20"><use href="#glyph"/></svg>
-            <style>@import "imported.css";</style><p id="styled" style="background: url(green.svg)">text</p>
+            <style>@import url("//other.invalid/font?weight=400;700"); @import "imported.css"; #ink { color: lime }</style>
+            <p id="styled" style="background: url(green.svg)">text</p>
+            <div class="chart"><svg xmlns="http://www.w3.org/2000/svg" id="line" width="70" height="20"><g stroke="none">
+            <path class="axis" d="M0 2h70"/><path class="cover" d="M0 0h70v20H0z"/></g></svg></div>
+            <p id="ink"><svg xmlns="http://www.w3.org/2000/svg" id="formula" width="70" height="20">
+            <path d="M0 0h70v20H0z" fill="currentColor"/></svg></p>
+            <table id="table" background="green.svg"><tr><td>text</td></tr></table>
             """;
 
-    private static final String IMPORTED_STYLE = "@import url(imported.css); #styled { font-size: 33px }";
+    private static final String IMPORTED_STYLE = "@import url(imported.css); #styled { font-size: 33px }"
+            + " div.chart .axis { stroke: lime; stroke-width: 40px } .cover { display: none }";
 
     @Test
     void figuresOfAPageAreDrawn() throws IOException {
@@ -72,6 +79,16 @@ class FigureBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void bodyAttributesSetTheColorsOfTextAndLinks() throws IOException {
+        openFile("a.html", "<body bgcolor=black text=white link=yellow><p>Text <a href=#top>link</a>".getBytes(UTF_8));
+        browser.waitForFrameText("link");
+        assertThat(browser.evaluateScript(
+                        "[...%s.querySelectorAll('p, a')].map(element => getComputedStyle(element).color)"
+                                .formatted(FRAME)))
+                .isEqualTo(List.of("rgb(255, 255, 255)", "rgb(255, 255, 0)"));
+    }
+
+    @Test
     void malformedChapterIsShownWhole() throws IOException {
         String body = "<p>A&nbsp;<b/>b<br/><![CDATA[1 < 2]]></p><div style='display: none'/><p>Second paragraph</p>";
         openFile("book.epub", EpubFixture.createBook(3, createChapter(body), "<p>café</p>".getBytes(ISO_8859_1)));
@@ -93,7 +110,7 @@ class FigureBrowserTest extends BrowserTestBase {
     }
 
     private void waitForFigures() {
-        for (String id : List.of("srcset", "picture", "object", "embed", "image", "use")) {
+        for (String id : List.of("srcset", "picture", "object", "embed", "image", "use", "line", "formula")) {
             browser.waitForScript("""
                     (image => {
                       const context = new OffscreenCanvas(70, 20).getContext("2d");
@@ -103,7 +120,10 @@ class FigureBrowserTest extends BrowserTestBase {
         }
         String style = "getComputedStyle(" + FRAME + ".getElementById('styled'))";
         browser.waitForScript(style + ".fontSize === '33px'");
-        assertThat((String) browser.evaluateScript(style + ".backgroundImage"))
-                .containsPattern("/t/.*/a/green.svg|data:image/svg");
+        for (String id : List.of("styled", "table")) {
+            assertThat((String) browser.evaluateScript(
+                            "getComputedStyle(%s.getElementById('%s')).backgroundImage".formatted(FRAME, id)))
+                    .containsPattern("/t/.*/a/green.svg|data:image/svg");
+        }
     }
 }

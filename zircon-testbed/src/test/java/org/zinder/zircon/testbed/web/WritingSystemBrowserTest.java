@@ -30,6 +30,17 @@ class WritingSystemBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void bookSearchIgnoresRubyLineBreaksInChineseAndTheKindOfHyphen() throws IOException {
+        String body = "<p><ruby>吾輩<rp>(</rp><rt>わがはい</rt><rp>)</rp></ruby>は猫</p><p>中国\n  古典</p><p>well\u2011known</p>";
+        for (String query : List.of("吾輩は猫", "わがはい", "中国古典", "well-known")) {
+            openFile(query + ".epub", EpubFixture.createBook(3, createChapter(body + query.hashCode())));
+            browser.waitForFrameText(String.valueOf(query.hashCode()));
+            browser.waitForElement(".search input").sendKeys(query, Keys.ENTER);
+            browser.waitForText(".search", "1 of 1");
+        }
+    }
+
+    @Test
     void eachLineAndBlockRunsInTheDirectionOfMostOfItsLetters() throws IOException {
         openFile("a.txt", (PERSIAN + "\n" + ENGLISH + "\n").getBytes(UTF_8));
         browser.waitForText(".text", "BBC");
@@ -69,14 +80,29 @@ class WritingSystemBrowserTest extends BrowserTestBase {
 
     @Test
     void pagingShowsEveryParagraphOfAVerticalChapter() throws IOException {
+        assertPagingShowsEveryParagraph("html { writing-mode: vertical-rl }");
+    }
+
+    @Test
+    void pagingShowsEveryParagraphOfAScrollingBody() throws IOException {
+        assertPagingShowsEveryParagraph("html, body { height: 100%; overflow-x: hidden }");
+    }
+
+    @Test
+    void pagingShowsEveryParagraphOfAScrollingElement() throws IOException {
+        assertPagingShowsEveryParagraph("main { height: 80vh; overflow: auto }");
+    }
+
+    private void assertPagingShowsEveryParagraph(String style) throws IOException {
         int paragraphCount = 60;
-        String body = "<style>html { writing-mode: vertical-rl }</style>" + "<p>直排文字</p>".repeat(paragraphCount);
+        String body = "<style>%s</style><main>%s</main>".formatted(style, "<p>直排文字</p>".repeat(paragraphCount));
         openFile("book.epub", EpubFixture.createBook(3, createChapter(body), createChapter("Second chapter")));
         browser.waitForScript(FRAME + ".querySelector('.zircon-section-end') !== null");
         String markVisibleParagraphs = """
                 [...%1$s.querySelectorAll("p")].filter(paragraph => {
                   const box = paragraph.getBoundingClientRect();
-                  return paragraph.wasVisible ||= box.left >= 0 && box.right <= %1$s.defaultView.innerWidth;
+                  return paragraph.wasVisible ||= box.left >= 0 && box.right <= %1$s.defaultView.innerWidth && paragraph
+                    === %1$s.elementFromPoint(box.left + box.width / 2, box.top + box.height / 2);
                 }).length""".formatted(FRAME);
         double seenCount = browser.evaluateNumber(markVisibleParagraphs);
         assertThat(seenCount).isLessThan(paragraphCount);

@@ -14,6 +14,29 @@ export class BlockAxis {
     this.#sign = writingMode.endsWith("-rl") ? -1 : 1;
   }
 
+  /**
+   * Returns the axes of `scroller` and of the scroll containers at the center of its document's viewport that take at
+   * least half of it, innermost first.
+   */
+  static listNested(scroller) {
+    const { ownerDocument } = scroller;
+    const outer = new BlockAxis(scroller);
+    const axes = [];
+    let element = ownerDocument.elementFromPoint(scroller.clientWidth / 2, scroller.clientHeight / 2);
+    for (; scroller === ownerDocument.scrollingElement && element && element !== scroller; element = element.parentElement) {
+      const axis = new BlockAxis(element);
+      if (/auto|scroll/.test(getComputedStyle(element).overflow) && 2 * axis.viewportSize >= outer.viewportSize) axes.push(axis);
+    }
+    return [...axes, outer];
+  }
+
+  /** Returns whether the offset has changed. */
+  scrollBy(pixels) {
+    const previousOffset = this.offset;
+    this.offset += pixels;
+    return this.offset !== previousOffset;
+  }
+
   /** The distance from the start of the content to the start of the viewport. */
   get offset() {
     return this.#isHorizontal ? this.#sign * this.#scroller.scrollLeft : this.#scroller.scrollTop;

@@ -87,10 +87,9 @@ export class Outline {
  * `changeZoom(step)` and `searchBar` are optional.
  */
 export function bindReadingKeys(view, scroller, { turnPage, changeZoom, searchBar }, signal) {
-  const scrollByScreen = (axis, step) => {
-    const previousOffset = axis.offset;
-    axis.offset += step * (axis.viewportSize - LINE_HEIGHT_PX);
-    if (step > 0 && axis.offset === previousOffset) turnPage?.(step);
+  const scrollByScreen = (axes, step) => {
+    const screenSize = Math.min(...axes.map((axis) => axis.viewportSize)) - LINE_HEIGHT_PX;
+    if (!axes.some((axis) => axis.scrollBy(step * screenSize)) && step > 0) turnPage?.(step);
   };
   const moveHorizontally = (step) => {
     if (scroller.scrollWidth > scroller.clientWidth) scroller.scrollLeft += step * LINE_HEIGHT_PX;
@@ -100,15 +99,15 @@ export function bindReadingKeys(view, scroller, { turnPage, changeZoom, searchBa
     if (ctrlKey || metaKey) return key === "f" && searchBar && (() => searchBar.input.select());
     if (altKey || target.matches("input, select") || (key === " " && target.matches("button, summary"))) return null;
     return {
-      " ": (axis) => scrollByScreen(axis, shiftKey ? -1 : 1),
-      PageDown: (axis) => scrollByScreen(axis, 1),
-      PageUp: (axis) => scrollByScreen(axis, -1),
-      ArrowDown: (axis) => (axis.offset += LINE_HEIGHT_PX),
-      ArrowUp: (axis) => (axis.offset -= LINE_HEIGHT_PX),
+      " ": (axes) => scrollByScreen(axes, shiftKey ? -1 : 1),
+      PageDown: (axes) => scrollByScreen(axes, 1),
+      PageUp: (axes) => scrollByScreen(axes, -1),
+      ArrowDown: (axes) => axes.some((axis) => axis.scrollBy(LINE_HEIGHT_PX)),
+      ArrowUp: (axes) => axes.some((axis) => axis.scrollBy(-LINE_HEIGHT_PX)),
       ArrowRight: () => moveHorizontally(1),
       ArrowLeft: () => moveHorizontally(-1),
-      Home: (axis) => (axis.offset = 0),
-      End: (axis) => (axis.offset = axis.contentSize),
+      Home: (axes) => axes.forEach((axis) => (axis.offset = 0)),
+      End: (axes) => axes.forEach((axis) => (axis.offset = axis.contentSize)),
       "+": () => changeZoom?.(1),
       "-": () => changeZoom?.(-1),
     }[key];
@@ -117,7 +116,7 @@ export function bindReadingKeys(view, scroller, { turnPage, changeZoom, searchBa
     const action = view.offsetParent !== null && findAction(event);
     if (!action) return;
     event.preventDefault();
-    action(new BlockAxis(scroller));
+    action(BlockAxis.listNested(scroller));
   };
   for (const target of [document, scroller.ownerDocument]) target.addEventListener("keydown", handleKey, { signal });
   // Space would press a button that kept the focus after a pointer click. A click by keyboard has a `detail` of 0.

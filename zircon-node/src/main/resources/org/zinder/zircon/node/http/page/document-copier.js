@@ -23,7 +23,7 @@ const MATHML_ELEMENTS = createSet(`maction math menclose merror mfrac mi mmultis
 const DROPPED_ELEMENTS = createSet(`annotation annotation-xml iframe noembed noframes script select template textarea
   title`);
 const ATTRIBUTES = createSet(`align alt bgcolor border cellpadding cellspacing class color colspan dir height hidden id
-  lang media open reversed rowspan scope size span start style title type valign value width
+  lang media open reversed rowspan scope size span start style text title type valign value width
   accent accentunder columnspan depth display displaystyle fence form largeop linethickness lspace mathvariant maxsize
   minsize movablelimits notation rspace scriptlevel separator stretchy symmetric voffset`);
 const NOTICES_BY_TAG = new Map([
@@ -56,6 +56,23 @@ export class DocumentCopier {
     this.#imageMaps = new Map([...Document.prototype.querySelectorAll.call(source, "map")]
       .map((map) => [`#${map.getAttribute("name") ?? map.id}`, map]));
     yield* this.#copyChildren(source, this.#target.body);
+    if (this.#target.defaultView === null) return;
+    this.#watchStyleSheets();
+    yield* this.#resources.styleDrawings();
+  }
+
+  /** Linked and imported style sheets arrive later. Those that arrive together cause one update. */
+  #watchStyleSheets() {
+    let timer;
+    const updateDrawings = ({ target }) => {
+      if (target.localName !== "link" && !(target.localName === "style" && /@import/i.test(target.textContent))) return;
+      clearTimeout(timer);
+      timer = setTimeout(() => Array.from(this.#resources.styleDrawings()));
+    };
+    // A sheet with a blocked import applies, but reports an error.
+    for (const type of ["load", "error"]) {
+      this.#target.addEventListener(type, updateDrawings, { capture: true, signal: this.#options.signal });
+    }
   }
 
   *#copyChildren(source, parent) {
@@ -181,6 +198,12 @@ export class DocumentCopier {
       if (!ATTRIBUTES.has(name) && !(name === "name" && target.localName === "a")) continue;
       target.setAttribute(name, name === "style" ? this.#resolveStyleUrls(value) : value);
     }
+    // Text whose color is copied may be unreadable without these two.
+    const linkColor = source.getAttribute("link") ?? "";
+    if (/^#?\w+$/.test(linkColor)) target.style.setProperty("--zircon-link-color", linkColor);
+    const reference = source.getAttribute("background");
+    const url = reference && (reference.startsWith("data:image/") ? reference : this.#resources.findUrl(reference));
+    if (url) target.style.backgroundImage ||= `url("${CSS.escape(url)}")`;
   }
 }
 

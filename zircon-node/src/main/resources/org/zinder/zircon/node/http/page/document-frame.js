@@ -95,6 +95,8 @@ export class DocumentFrame {
   }
 
   scrollToRange(range) {
+    // The range may lie inside a scroll container.
+    range.startContainer.parentElement.scrollIntoView({ block: "nearest", behavior: "instant" });
     const axis = new BlockAxis(this.scroller);
     axis.offset += axis.measureBox(range).start - axis.viewportSize / 3;
   }

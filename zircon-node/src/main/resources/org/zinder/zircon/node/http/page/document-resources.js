@@ -2,6 +2,7 @@
 // of its collection. A notice stands beside each one that is not shown.
 
 import { createElement } from "./dom.js";
+import { DrawingStyles } from "./drawing-styles.js";
 import { encodePath, resolveReference } from "./references.js";
 import { encodeDataUrl, ResourceLoader } from "./resource-loader.js";
 import { cloneWithDefinitions, encodeDrawing, listFileReferences } from "./svg-drawing.js";
@@ -12,6 +13,7 @@ const MAX_TOTAL_DRAWING_LENGTH = 256_000_000;
 export class DocumentResources {
   #noticesByElement = new WeakMap();
   #totalDrawingLength = 0;
+  #drawings = [];
   #basePath;
   #collectionUrl;
   #loader;
@@ -43,6 +45,7 @@ export class DocumentResources {
     const url = encodeDrawing(drawing);
     this.#totalDrawingLength += url.length;
     this.#showDataUrl(image, url);
+    this.#drawings.push({ image, drawing, styles: new DrawingStyles(image, drawing) });
     const reportPart = (problem) => this.#setNotice(image, problem && `A part of this drawing ${problem}.`);
     const problems = listFileReferences(drawing, "use").map(() => "is in another file and is not shown");
     const references = listFileReferences(drawing, "image");
@@ -56,6 +59,18 @@ export class DocumentResources {
       reportPart(problems[0]);
       this.#showDataUrl(image, encodeDrawing(drawing));
     });
+  }
+
+  /** Applies the style sheets that the frame has so far to its drawings. Yields after each drawing. */
+  *styleDrawings() {
+    for (const { image, drawing, styles } of this.#drawings) {
+      const length = image.isConnected && this.#totalDrawingLength <= MAX_TOTAL_DRAWING_LENGTH
+        ? styles.updateStyles(MAX_TOTAL_DRAWING_LENGTH - this.#totalDrawingLength) : null;
+      this.#totalDrawingLength += length ?? 0;
+      if (this.#totalDrawingLength > MAX_TOTAL_DRAWING_LENGTH) this.#reportImage(image, "exceeds the document’s size limit");
+      else if (length !== null) this.#showDataUrl(image, encodeDrawing(drawing));
+      yield;
+    }
   }
 
   /** Reloads `link` once after a failure. An error also comes from a blocked `@import`, which no retry can change. */

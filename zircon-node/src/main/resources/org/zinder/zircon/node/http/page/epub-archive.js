@@ -9,7 +9,7 @@ import { selectEncoding } from "./text-encoding.js";
 
 /** Stops an entry that decompresses to more than the tab can hold. */
 const MAX_ENTRY_BYTES = 32_000_000;
-const STYLE_COMMENT_OR_IMPORT = /\/\*.*?(?:\*\/|$)|@import\s*(?:url\(\s*)?["']?([^"'();]+)["']?\s*\)?([^;]*);?/gis;
+const STYLE_COMMENT_OR_IMPORT = /\/\*.*?(?:\*\/|$)|@import\s*(?:url\(\s*)?("[^"]*"|'[^']*'|[^"'()\s]+)\s*\)?([^;]*);?/gis;
 
 export class EpubArchive {
   #zip;
@@ -49,6 +49,9 @@ export class EpubArchive {
     for (const reference of [...selectAll("svg")].flatMap((drawing) => listFileReferences(drawing, "image"))) {
       reference.value = await this.#createDataUrl(reference.value, path) ?? reference.value;
     }
+    for (const element of selectAll("[background]:not(form)")) {
+      element.setAttribute("background", await this.#createDataUrl(element.getAttribute("background"), path) ?? "");
+    }
     for (const element of selectAll("[style*='url(' i]:not(form)")) {
       element.setAttribute("style", await this.#embedStyleUrls(element.getAttribute("style"), path));
     }
@@ -77,7 +80,7 @@ export class EpubArchive {
     const imports = [];
     const rules = text.replace(STYLE_COMMENT_OR_IMPORT, (match, reference, condition) => {
       if (reference === undefined) return match;
-      imports.push({ reference, media: condition.trim() || media });
+      imports.push({ reference: reference.replace(/^["']|["']$/g, ""), media: condition.trim() || media });
       return "";
     });
     const sheets = [];

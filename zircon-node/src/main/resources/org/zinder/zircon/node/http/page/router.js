@@ -5,7 +5,7 @@
 // shows a directory's index page instead of its listing. `directory` is the target's ticket, if it is known.
 // A route is a target with a `state`, in which its view keeps its position, and a `cache` for large data.
 // `editionLink` is the permanent link that a route last resolved to. If the user came from a link that may be a name,
-// `origin` is that target.
+// `origin` is that target, and its `rootLink` that link without a path.
 //
 // A view's context is {state, cache, fragment, navigate(target), navigateUp(path), reload(), signal}, and:
 // - `checkEdition(signal, onRetry)`, which replaces the view and throws if the origin has another edition now.
@@ -116,11 +116,10 @@ export class Router {
   async #checkEdition(route, signal, onRetry) {
     if (route.origin === undefined) return;
     const isOrigin = route.link === route.origin.link;
-    // The newest edition may lack the origin's path. A route with a permanent link then stays on its edition.
-    const newest = await resolveTarget(route.origin, signal, onRetry)
-      .catch((error) => (error.status === 404 && !isOrigin ? null : Promise.reject(error)));
+    // The newest edition may lack the origin's path.
+    const newest = await resolveTarget(isOrigin ? route.origin : { link: route.origin.rootLink }, signal, onRetry);
     signal.throwIfAborted();
-    if (newest === null || newest.ticket.link === route.editionLink) return;
+    if (newest.ticket.link === route.editionLink) return;
     if (!isOrigin) Object.assign(route, { link: newest.ticket.link, path: route.directory.path, directory: undefined });
     this.#showRoute(isOrigin ? newest : undefined);
     signal.throwIfAborted();
@@ -152,7 +151,7 @@ function recordTicket(route, ticket) {
     Object.assign(route, { state: { query, search }, cache: {} });
   }
   const { link, path, prefersIndexPage } = route;
-  if (!link.startsWith(ticket.link)) route.origin = { link, path, prefersIndexPage };
+  if (!link.startsWith(ticket.link)) route.origin = { link, path, prefersIndexPage, rootLink: ticket.requestedLink };
   Object.assign(route, { editionLink: ticket.link, directory: ticket.directory ? ticket : undefined });
 }
 
@@ -170,7 +169,7 @@ async function resolveTarget({ link, path, fragment, prefersIndexPage }, signal,
   for (const name of ticket.directory && prefersIndexPage ? INDEX_PAGE_NAMES : []) {
     const indexPage = await createTicket(ticket.link, ticket.path === "" ? name : `${ticket.path}/${name}`, signal)
       .catch((error) => (error.status === 404 ? null : Promise.reject(error)));
-    if (indexPage?.directory === false) return { ticket: indexPage, fragment };
+    if (indexPage?.directory === false) return { ticket: { ...indexPage, requestedLink: ticket.requestedLink }, fragment };
   }
   return { ticket, fragment };
 }

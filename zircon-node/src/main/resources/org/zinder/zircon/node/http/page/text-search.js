@@ -1,5 +1,5 @@
 // Finds a phrase in a document, across elements, ignoring case, accents, variants of a letter, the script of digits,
-// the style of quotes and the amount of space.
+// the style of quotes and hyphens, and the amount of space.
 
 /** Upper-case letters that Unicode does not decompose, and that people type as another. */
 const LETTER_VARIANTS = {
@@ -9,7 +9,9 @@ const LETTER_VARIANTS = {
   "\u0649": "\u064a", "\u06cc": "\u064a", "\u06d2": "\u064a", "\u06a9": "\u0643",
   "\u0629": "\u0647", "\u06c1": "\u0647", "\u06d5": "\u0647", "\u0671": "\u0627",
 };
-const foldedCharacters = new Map(Object.entries({ "‘": "'", "’": "'", "“": '"', "”": '"' }));
+const foldedCharacters = new Map(Object.entries({ "‘": "'", "’": "'", "“": '"', "”": '"', "\u2010": "-", "\u2011": "-" }));
+/** In scripts without spaces between words, a line break of the source may stand anywhere. */
+const IGNORED_SPACE = /(?<=[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{sc=Thai}]) | (?=[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{sc=Thai}])/gu;
 
 function foldCharacter(character) {
   if (!foldedCharacters.has(character)) {
@@ -31,9 +33,14 @@ export function foldText(text) {
   return [...text].map(foldCharacter).join("").replace(/ +/g, " ");
 }
 
-/** Returns a Range for each match in `body`. */
+/** Returns a Range for each match in `body`. Ruby annotations would interrupt their base text, so they follow all of it. */
 export function findMatches(body, query) {
-  return findPhrase(listTextParts(body), query).map(([first, last]) => {
+  const [baseParts, annotationParts] = [[], []];
+  for (const part of listTextParts(body)) {
+    if (part.node.parentElement.closest("rt")) annotationParts.push({ text: "\0", node: part.node }, part);
+    else if (!part.node.parentElement.closest("rp")) baseParts.push(part);
+  }
+  return findPhrase([...baseParts, ...annotationParts], query).map(([first, last]) => {
     const range = body.ownerDocument.createRange();
     range.setStart(first.node, first.start);
     range.setEnd(last.node, last.end);
@@ -48,7 +55,7 @@ export function findTextMatches(text, query) {
 
 /** Returns the positions of the first and the last character of each match. */
 function findPhrase(parts, query) {
-  const phrase = foldText(query).trim();
+  const phrase = indexText([{ text: query }]).text.trim();
   if (phrase === "") return [];
   const { text, positions } = indexText(parts);
   const matches = [];
@@ -83,5 +90,10 @@ function indexText(parts) {
       }
     }
   }
-  return { text: units.join(""), positions };
+  const ignoredIndexes = new Set();
+  const text = units.join("").replace(IGNORED_SPACE, (_, index) => {
+    ignoredIndexes.add(index);
+    return "";
+  });
+  return { text, positions: positions.filter((_, index) => !ignoredIndexes.has(index)) };
 }
