@@ -11,3 +11,6 @@ problem that presumes lasting links.
 **Cost.** One local request per command. The HTTP API still answers 503.
 
 **Tests.** `BulletinCommandsTest.getThroughARevokedNodeExitsWithOne` and `DiagnosisTest`.
+
+**Found in the fix** by a review: `announce`, and the publishing commands that first read their base, still exited with 75. They now make the
+same check. `addThroughARevokedNodeExitsWithOne` and the first test above show it.

@@ -29,7 +29,7 @@ final class AnnounceCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Opaque bulletin = BulletinFile.read(file);
-        ZirconClient client = new ZirconClient(dataDirectory.requireEndpoint());
+        ZirconClient client = dataDirectory.connectToUsableNode();
         client.announceBulletin(bulletin);
         int linkCount = client.getStatus().links().total();
         if (linkCount == 0) {

@@ -116,7 +116,7 @@ abstract class PublishCommand extends TransferCommand {
     }
 
     final ZirconClient connect() throws IOException {
-        return new ZirconClient(dataDirectory.requireEndpoint());
+        return dataDirectory.connectToUsableNode();
     }
 
     final void printReport(Report report) throws IOException {

@@ -135,7 +135,24 @@ class BulletinCommandsTest {
             runCommand("announce", bulletin, "--data-dir", config.dataDirectory())
                     .assertFailure(75, "no link");
 
+            runCommand("announce", bulletin, "--data-dir", config.dataDirectory())
+                    .assertFailure(1, "has revoked this invite");
             runCommand("get", LINK, "-o", directory.resolve("copy"), "--data-dir", config.dataDirectory())
+                    .assertFailure(1, "has revoked this invite");
+        }
+    }
+
+    @Test
+    void addThroughARevokedNodeExitsWithOne() throws IOException {
+        NodeConfig config = createConfig(mintInvite("publisher"), Map.of());
+        runSuccessfully("network", "revoke", authority, config.inviteFile());
+        runSuccessfully("network", "bulletin", authority, "-o", bulletin);
+        Path file = Files.writeString(directory.resolve("a.txt"), "text");
+        try (var _ = ZirconNode.start(config)) {
+            runCommand("announce", bulletin, "--data-dir", config.dataDirectory())
+                    .assertFailure(75, "no link");
+
+            runCommand("add", file, "--base", LINK, "--data-dir", config.dataDirectory())
                     .assertFailure(1, "has revoked this invite");
         }
     }

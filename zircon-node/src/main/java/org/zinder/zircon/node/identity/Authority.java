@@ -156,9 +156,16 @@ public final class Authority {
                 bulletins);
     }
 
-    /** Whether diverging bulletins have left no stamp key current. */
+    /**
+     * Whether diverging bulletins have left no stamp key current, or may each have given it to a publisher that the other
+     * revokes. A key without a salt depends only on its index, so both sides can have derived it.
+     */
     boolean needsNewStampKey() {
-        return !bulletins.hasCurrentStampKey();
+        long replacementCount = bulletins.listBulletins().stream()
+                .filter(signed -> !signed.content().stampKeys().isEmpty())
+                .count();
+        return !bulletins.hasCurrentStampKey()
+                || (replacementCount > 1 && getBulletin().stampKeySalt() == 0);
     }
 
     boolean hasAmbiguousSeeds() {

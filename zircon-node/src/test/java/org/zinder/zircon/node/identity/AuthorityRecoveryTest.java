@@ -15,10 +15,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.membership.BulletinSet;
 import org.zinder.zircon.core.membership.SignedBulletin;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.node.identity.BulletinIssuer.Changes;
@@ -90,6 +92,26 @@ class AuthorityRecoveryTest {
         assertThat(result.publisherInvites()).containsExactly(publisher);
         assertThat(Authority.load(directory).hasCurrentStampKey(Invite.read(publisher)))
                 .isTrue();
+    }
+
+    /** Release 0.2.0 derived a stamp key from its index, so the revoked publisher of each side has the other side's. */
+    @Test
+    void mergeReplacesAnUnsaltedStampKeyThatBothSidesHave() throws IOException {
+        Authority authority = Authority.load(directory);
+        Opaque sharedKey = Opaque.of(SigningKey.generate().getVerifyingKey().encode());
+        BulletinSet ofNode = BulletinSet.EMPTY;
+        for (Path publisher : List.of(createPublisher(), createPublisher())) {
+            ofNode = ofNode.mergeWith(BulletinSet.of(authority.signBulletin(Bulletin.INITIAL
+                    .createSuccessor()
+                    .withRevocation(Invite.read(publisher).getMember().id())
+                    .withStampKey(sharedKey, 0))));
+        }
+        BulletinFile.write(bulletinFile, Objects.requireNonNull(ofNode.encode()));
+
+        assertThat(issueBulletin(NO_CHANGES).bulletin().content().stampKeys())
+                .hasSize(2)
+                .startsWith(sharedKey);
+        assertThat(issueBulletin(NO_CHANGES).bulletin().content().stampKeys()).hasSize(2);
     }
 
     @Test
