@@ -29,7 +29,16 @@ final class CongestionController {
     private static final double ENTRY_DECAY_NANOS = 1e9;
 
     private static final int MIN_SAMPLE_DATAGRAM_COUNT = 6;
-    private static final double MIN_DELIVERY_RATIO = 0.88;
+    private static final int MAX_SAMPLE_DATAGRAM_COUNT = 48;
+
+    /** The rate rises below the first loss ratio, and falls above the second. */
+    private static final double MAX_INCREASE_LOSS_RATIO = 0.12;
+
+    private static final double MAX_RANDOM_LOSS_RATIO = 0.2;
+
+    /** A sample of n datagrams ends early only if its losses exceed the random ones by this multiple of the root of n. */
+    private static final double LOSS_MARGIN = 1;
+
     private static final double MIN_DECREASE_FACTOR = 0.25;
     private static final double DECREASE_MARGIN = 0.9;
     private static final double INCREASE_FACTOR = 1.08;
@@ -158,9 +167,12 @@ final class CongestionController {
         if (sampleCount < MIN_SAMPLE_DATAGRAM_COUNT) {
             return;
         }
-        double deliveryRatio = (double) (report.receivedCount() - sampleStart.receivedCount()) / sampleCount;
-        if (deliveryRatio < MIN_DELIVERY_RATIO) {
-            decreaseRate(Math.max(MIN_DECREASE_FACTOR, DECREASE_MARGIN * deliveryRatio));
+        double lossRatio = 1 - (double) (report.receivedCount() - sampleStart.receivedCount()) / sampleCount;
+        boolean isComplete = sampleCount >= MAX_SAMPLE_DATAGRAM_COUNT;
+        if (lossRatio > MAX_RANDOM_LOSS_RATIO + (isComplete ? 0 : LOSS_MARGIN / Math.sqrt(sampleCount))) {
+            decreaseRate(Math.max(MIN_DECREASE_FACTOR, DECREASE_MARGIN * (1 - lossRatio)));
+        } else if (lossRatio > MAX_INCREASE_LOSS_RATIO) {
+            sampleStart = isComplete ? report : sampleStart;
         } else if (++losslessSampleCount > SLOW_START_SAMPLE_COUNT && isSaturated()) {
             startSample(2 * bytesPerSecond);
         } else {

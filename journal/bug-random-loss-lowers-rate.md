@@ -1,0 +1,9 @@
+# Random loss drove a link's rate limit to its minimum
+
+- **Found by** an independent test of the [fix for slow downlinks](bug-slow-downlink.md), which caused it.
+- **Symptom.** At 4 to 6 Mbit/s with 3 to 10% random loss, downloads fell to 6 to 40 kB/s and stayed there.
+- **Cause.** One loss in a sample of 6 to 8 datagrams lowered the limit, and a lower limit did not lower the loss.
+- **Fix.** The limit falls only above 20% loss, and a short sample needs a margin for chance. 12 MB then took 42 s at 4 Mbit/s
+  with 3% loss, and 27 s at 6 Mbit/s with 10% (one run each).
+- **Tests.** `CongestionControllerTest.limitEndsAfterAnOutageDespiteRandomLoss`.
+- **Cost.** A full queue may drop a fifth of the datagrams. Random loss above that still lowers the limit to its minimum.
