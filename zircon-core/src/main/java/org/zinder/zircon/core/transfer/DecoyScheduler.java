@@ -100,8 +100,7 @@ public final class DecoyScheduler {
 
     private void startDecoy(FileLayout layout, long sizeClass) {
         ChunkSession session = client.openSession();
-        ReadAheadBudget budget =
-                new ReadAheadBudget(host.scheduler()::getNanoTime, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
+        ReadAheadBudget budget = new ReadAheadBudget(host.scheduler(), ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
         discardBlocks(
                 session,
                 new FileReader(session, new PaddingDecoder(), budget).openRange(layout, 0, layout.getBlockCount(0)),

@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.transfer;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,6 +13,7 @@ import org.zinder.zircon.core.file.MalformedContentException;
 import org.zinder.zircon.core.file.Stripe;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.support.Alarm;
 
 /** Delivers consecutive content blocks in order, and fetches ahead of its consumer as far as the budget permits. */
 public final class RangeReader implements Cancellable {
@@ -32,12 +34,19 @@ public final class RangeReader implements Cancellable {
 
     private static final int MAX_DELIVERY_COUNT = 16;
 
+    /** A recovery without memory waits for other ranges to finish or pause. */
+    private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(250);
+
+    private static final long MAX_RECOVERY_WAIT_NANOS = Duration.ofMinutes(1).toNanos();
+
     private final FileReader file;
     private final FileLayout layout;
     private final long startIndex;
     private final long endIndex;
     private final ReadAheadBudget.Account account;
     private final Deque<StripeFetch> fetches = new ArrayDeque<>();
+    private final Alarm recoveryAlarm;
+    private long recoveryDeadlineNanos = Long.MAX_VALUE;
     private long nextDeliveredIndex;
     private long nextRequestedIndex;
     private int readAheadLimit;
@@ -55,6 +64,7 @@ public final class RangeReader implements Cancellable {
         this.readAheadLimit =
                 toIndex - fromIndex > MAX_READ_AHEAD_COUNT ? FIRST_READ_AHEAD_COUNT : MAX_READ_AHEAD_COUNT;
         this.account = file.budget.openAccount(this::dropReadAhead);
+        this.recoveryAlarm = new Alarm(file.budget.scheduler, this::advance);
     }
 
     static RangeReader open(FileReader file, FileLayout layout, long fromIndex, long toIndex) {
@@ -80,6 +90,7 @@ public final class RangeReader implements Cancellable {
     @Override
     public void cancel() {
         closed = true;
+        recoveryAlarm.cancel();
         dropReadAhead();
         account.close();
     }
@@ -109,6 +120,10 @@ public final class RangeReader implements Cancellable {
     }
 
     private void requestAhead() {
+        if (!fetches.isEmpty() && fetches.getFirst().needsParity() && recoveryDeadlineNanos != Long.MAX_VALUE) {
+            // The next attempt of the deferred recovery would drop these requests again.
+            return;
+        }
         while (!closed && nextRequestedIndex < endIndex && account.getHeldCount() < readAheadLimit) {
             Stripe stripe = layout.getStripe(0, nextRequestedIndex);
             long stripeEndIndex = Math.min(endIndex, stripe.getEndBlockIndex());
@@ -156,6 +171,7 @@ public final class RangeReader implements Cancellable {
             return false;
         }
         consumer = null;
+        recoveryDeadlineNanos = Long.MAX_VALUE;
         account.setConsumerWaiting(false);
         callback.accept(result);
         return true;
@@ -177,9 +193,16 @@ public final class RangeReader implements Cancellable {
         }
         StripeFetch first = fetches.getFirst();
         if (first.needsParity() && !tryStartRecovery(first)) {
-            return new ReadResult.Failure<>(ReadFailure.Unavailable.RETRY_LATER);
+            return tryDeferRecovery() ? null : new ReadResult.Failure<>(ReadFailure.Unavailable.RETRY_LATER);
         }
         return first.getFailure() instanceof ReadFailure failure ? new ReadResult.Failure<>(failure) : null;
+    }
+
+    private boolean tryDeferRecovery() {
+        long nowNanos = file.budget.scheduler.getNanoTime();
+        recoveryDeadlineNanos = Math.min(recoveryDeadlineNanos, nowNanos + MAX_RECOVERY_WAIT_NANOS);
+        recoveryAlarm.runWithin(RECOVERY_RETRY_DELAY);
+        return nowNanos < recoveryDeadlineNanos;
     }
 
     /** Replaces the read-ahead by the whole stripe of a failed block. */

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.zinder.zircon.core.file.Stripe;
+import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.model.Chunk;
 
 /**
@@ -24,13 +24,14 @@ public final class ReadAheadBudget {
     /** Recovering a lost chunk needs its whole stripe, and may exceed the capacity up to this factor. */
     private static final double OVERDRAFT_FACTOR = 1.5;
 
-    private final LongSupplier nanoClock;
+    final Scheduler scheduler;
+
     private final int capacity;
     private final List<Account> accounts = new ArrayList<>(0);
     private int usedCount;
 
-    public ReadAheadBudget(LongSupplier nanoClock, long capacityBytes) {
-        this.nanoClock = nanoClock;
+    public ReadAheadBudget(Scheduler scheduler, long capacityBytes) {
+        this.scheduler = scheduler;
         this.capacity = Math.max(Stripe.MAX_CHUNK_COUNT, Math.toIntExact(capacityBytes / Chunk.SIZE_BYTES));
     }
 
@@ -63,7 +64,7 @@ public final class ReadAheadBudget {
         private final Runnable evictor;
         private int heldCount;
         private boolean consumerWaiting;
-        private long activeAtNanos = nanoClock.getAsLong();
+        private long activeAtNanos = scheduler.getNanoTime();
 
         private Account(Runnable evictor) {
             this.evictor = evictor;
@@ -75,7 +76,7 @@ public final class ReadAheadBudget {
 
         void setConsumerWaiting(boolean waiting) {
             consumerWaiting = waiting;
-            activeAtNanos = nanoClock.getAsLong();
+            activeAtNanos = scheduler.getNanoTime();
         }
 
         /** Acquires chunks within this account's share. */
@@ -118,7 +119,7 @@ public final class ReadAheadBudget {
         }
 
         private boolean isPaused() {
-            return !consumerWaiting && nanoClock.getAsLong() - activeAtNanos > PAUSE_NANOS;
+            return !consumerWaiting && scheduler.getNanoTime() - activeAtNanos > PAUSE_NANOS;
         }
     }
 }

@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.file.EncodedFile;
 import org.zinder.zircon.core.file.FileDecoder;
 import org.zinder.zircon.core.file.FileLink;
+import org.zinder.zircon.core.link.ManualScheduler;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeyPath;
@@ -25,8 +25,8 @@ class FileReaderTest {
     private static final EncodedFile DOCUMENT = EncodedFile.encode(214);
     private static final EncodedFile VIDEO = EncodedFile.encode(2000);
 
-    private long nowNanos;
-    private final ReadAheadBudget budget = new ReadAheadBudget(() -> nowNanos, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final ReadAheadBudget budget = new ReadAheadBudget(scheduler, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
 
     /** The root keys were computed by release 0.1.0. */
     @ParameterizedTest
@@ -108,7 +108,7 @@ class FileReaderTest {
                 .toList();
         assertThat(videoSession.fetches.size()).isBetween(1000, 1536 + 8 * 2);
         videoSession.answerFetches();
-        nowNanos += Duration.ofSeconds(3).toNanos();
+        scheduler.runFor(Duration.ofSeconds(3));
 
         for (int count = 0; count < 4; count++) {
             ManualSession session = new ManualSession(DOCUMENT.chunks());
@@ -163,9 +163,6 @@ class FileReaderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "recovery from parity fails instead of waiting while other recoveries hold the memory",
-            withExceptions = AssertionError.class)
     void concurrentRecoveriesDoNotFailForMemory() {
         ManualSession session =
                 new ManualSession(DOCUMENT.chunks().subList(1, DOCUMENT.chunks().size()));
@@ -175,6 +172,8 @@ class FileReaderTest {
             openRange(session, DOCUMENT, 0, 1).read(results::add);
         }
 
+        session.answerFetches();
+        scheduler.runFor(Duration.ofSeconds(1));
         session.answerFetches();
 
         assertThat(results).hasSize(rangeCount).allMatch(ReadResult.Success.class::isInstance);

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.client.InsertResult;
+import org.zinder.zircon.core.link.ManualScheduler;
 import org.zinder.zircon.core.model.Chunk;
 
 class FileWriterTest {
@@ -15,7 +16,9 @@ class FileWriterTest {
     private final Chunk chunk = Chunk.of(new byte[Chunk.SIZE_BYTES]);
     private int prefixCount;
     private final FileWriter writer = new FileWriter(
-            session, new ReadAheadBudget(() -> 0, ReadAheadBudget.DEFAULT_CAPACITY_BYTES), () -> prefixCount++);
+            session,
+            new ReadAheadBudget(new ManualScheduler(), ReadAheadBudget.DEFAULT_CAPACITY_BYTES),
+            () -> prefixCount++);
 
     @Test
     void fileAndPrefixWaitForTheOldestChunk() {

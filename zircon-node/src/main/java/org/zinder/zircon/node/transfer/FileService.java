@@ -51,7 +51,7 @@ public final class FileService {
     public FileService(ChunkNetwork network, long memoryBudgetBytes) {
         this.network = network;
         names = new NameService(network, editions);
-        budget = new ReadAheadBudget(System::nanoTime, memoryBudgetBytes);
+        budget = new ReadAheadBudget(new NodeThreadScheduler(network), memoryBudgetBytes);
     }
 
     /** Reads {@code content} to its end, and returns the link once every chunk is saved. */

@@ -17,8 +17,7 @@ final class NodeProcess implements Scheduler {
     final SplittableRandom networkRandom;
     final Uplink uplink;
     final ReceivedTraces receivedTraces = new ReceivedTraces();
-    final ReadAheadBudget readAheadBudget =
-            new ReadAheadBudget(this::getNanoTime, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
+    final ReadAheadBudget readAheadBudget = new ReadAheadBudget(this, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
     final SimulatedTransport transport;
     final @Nullable SharedCore core;
 
