@@ -3,6 +3,9 @@
 - **Found by** an independent stress test.
 - **Symptom.** 150 nodes behind one queue refused every fetch 350 s after an overload of 10 s.
 - **Cause.** Timeouts take loss for failure, and add dials, tunnels, reroutes and duplicates.
-- **Fix.** Links now have a [rate limit](bug-slow-downlink.md), but the cause above remains.
-- **Tests.** `SlowDownlinkTest.overloadAddsFewDuplicatesOfSingleChunks` is expected to fail.
-  It shows one cause, since the simulator has no shared queue.
+- **Fix.** Links have a [rate limit](bug-slow-downlink.md), and a congested downlink delays rebuilding. With only that, the
+  nodes recovered, but late, because readers sent 2,314 duplicates for 1,629 fetches. Duplicates of single chunks now have a
+  budget, and [lookups](bug-rebuilding-refuses-fetches.md) have one too.
+- **Tests.** `SlowDownlinkTest.overloadAddsFewDuplicatesOfSingleChunks`. It shows one cause, since the simulator has no shared
+  queue.
+- **Cost.** A node that has spent its budget repeats a slow single chunk only once its tunnel has stalled.

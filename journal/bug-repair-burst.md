@@ -3,5 +3,7 @@
 - **Found by** an independent stress test.
 - **Symptom.** 150 nodes behind one queue served no fetch from 70 s after the loss of a fifth.
 - **Cause.** The grace period of `Puller` has no jitter, and its rate has no ramp.
-- **Fix.** Links now have a [rate limit](bug-slow-downlink.md), but the cause above remains.
-- **Tests.** `RepairStartTest` is expected to fail.
+- **Fix.** `PullRamp` starts at one pull in 2 s, and raises the rate with the recent copies. A congested downlink restarts it.
+  Keys with few copies bypass it, and the grace period stays at 60 s.
+- **Tests.** `MassFailureTest.repairIsSpreadOverTime`: the busiest 5 s had 867 of 1,208 copies before, and 127 after.
+- **Cost.** By calculation, a node needs 35 s for its first 40 copies, and reaches 15 a second after 106 s.

@@ -3,7 +3,7 @@
 - **Found by** an independent test of reading.
 - **Symptom.** `get` exited with 75 while 400 connections fetched chunks at the same node.
 - **Cause.** Urgent fetches have no limit, and a bulk fetch was sent only into a short queue.
-- **Fix.** Each tunnel always takes one bulk fetch. Still open: nothing refuses single chunks or inserts that exceed the
-  capacity.
-- **Tests.** `RequestSchedulingTest.singleChunksDoNotStarveAFile`. `SlowDownlinkTest.excessSingleChunksAreRefusedAtOnce` is
-  expected to fail.
+- **Fix.** Each tunnel always takes one bulk fetch. While many single chunks time out, `InteractiveWindow` keeps only as many
+  open as were recently answered, and refuses the others after 1 s. Still open: nothing refuses inserts that exceed the capacity.
+- **Tests.** `RequestSchedulingTest.singleChunksDoNotStarveAFile` and
+  `SlowDownlinkTest.excessSingleChunksAreRefusedAndTheOthersArrive`.

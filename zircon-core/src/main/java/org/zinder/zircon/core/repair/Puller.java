@@ -42,11 +42,12 @@ final class Puller {
     /** Copying yields the processor to fetches, unless few copies are left. */
     private static final Duration OVERLOADED_PULL_DELAY = Duration.ofSeconds(2);
 
-    /** A backlog older than this is copied at full speed, so that lasting overload cannot erode {@code durable}. */
+    /** A backlog older than this ignores the lag, so that lasting overload cannot erode {@code durable}. */
     private static final long MAX_YIELD_NANOS = Duration.ofMinutes(4).toNanos();
 
     private final RepairContext context;
     private final OverloadThrottle throttle;
+    private final PullRamp ramp;
     private final SourceHealth health;
     private final Listener listener;
     private final Alarm alarm;
@@ -75,6 +76,7 @@ final class Puller {
     Puller(RepairContext context, SourceHealth health, Listener listener) {
         this.context = context;
         this.throttle = new OverloadThrottle(context.host());
+        this.ramp = new PullRamp(context.host());
         this.health = health;
         this.listener = listener;
         this.alarm = context.createAlarm(this::dispatchTasks);
@@ -141,9 +143,7 @@ final class Puller {
                 return false;
             }
             if (task.sources.intersects(available)) {
-                if (context.getNanoTime() < yieldEndNanos
-                        && !hasFewCopies(task)
-                        && !throttle.tryAcquire(OVERLOADED_PULL_DELAY, alarm)) {
+                if (!hasFewCopies(task) && !tryAcquireDeferrablePull()) {
                     return false;
                 }
                 tasks.remove(taskIndex);
@@ -154,6 +154,15 @@ final class Puller {
             }
         }
         return false;
+    }
+
+    /** Sets the alarm if it returns false. */
+    private boolean tryAcquireDeferrablePull() {
+        if (paced && ramp.getDelayNanos() > 0) {
+            alarm.runWithin(ramp.getDelayNanos());
+            return false;
+        }
+        return context.getNanoTime() >= yieldEndNanos || throttle.tryAcquire(OVERLOADED_PULL_DELAY, alarm);
     }
 
     /** Also sets the alarm for the time at which a postponed source becomes available. */
@@ -187,6 +196,7 @@ final class Puller {
     private void startPull(PullTask task, int sourceIndex) {
         Pull pull = new Pull(task, view, sourceIndex, tasks);
         openPulls.put(task.key, pull.source);
+        ramp.recordPull();
         nextStartNanos = Math.max(nextStartNanos, context.getNanoTime() - DOWNLOAD_BURST_NANOS) + pull.downloadNanos;
         // An insert or an earlier pull may have stored the chunk since the reconciliation.
         context.getStore().contains(task.key, stored -> {
@@ -234,6 +244,7 @@ final class Puller {
 
         void finishWithoutTransfer() {
             nextStartNanos -= downloadNanos;
+            ramp.recordEmptyPull();
             finish();
         }
 
@@ -303,6 +314,7 @@ final class Puller {
         private void onWritten(boolean written) {
             if (written) {
                 context.counters().increment(Counters.Event.REPAIRED_CHUNKS);
+                ramp.recordCopy();
             } else {
                 incomplete = true;
                 nextStartNanos = Math.max(nextStartNanos, context.getNanoTime() + FAILURE_DELAY_NANOS);

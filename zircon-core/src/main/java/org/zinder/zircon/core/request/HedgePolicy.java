@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.support.TokenBucket;
 
 /** Decides which open requests are sent again. */
@@ -34,10 +35,18 @@ final class HedgePolicy {
     private static final int DUPLICATE_BURST = 64;
     private static final int DUPLICATES_PER_SECOND = 10;
 
+    /** Urgent fetches have a smaller budget, because most nodes send under one a second. Only timely answers refill it. */
+    private static final double DUPLICATES_PER_URGENT_ANSWER = 0.5;
+
+    private static final int URGENT_DUPLICATE_BURST = 8;
+    private static final double URGENT_DUPLICATES_PER_SECOND = 0.1;
+
     /** An insert or a count is repeated after twice its expected time and this much. */
     private static final long SLACK_NANOS = Duration.ofMillis(700).toNanos();
 
+    private final Transport transport;
     private final TokenBucket budget;
+    private final TokenBucket urgentBudget;
 
     /** Sends a duplicate. */
     interface Sender {
@@ -45,8 +54,14 @@ final class HedgePolicy {
         boolean trySend(Request request, long latestNanos);
     }
 
-    HedgePolicy(Scheduler scheduler) {
-        budget = new TokenBucket(scheduler, DUPLICATE_BURST, DUPLICATES_PER_SECOND);
+    HedgePolicy(Host host) {
+        transport = host.transport();
+        budget = new TokenBucket(host.scheduler(), DUPLICATE_BURST, DUPLICATES_PER_SECOND);
+        urgentBudget = new TokenBucket(host.scheduler(), URGENT_DUPLICATE_BURST, URGENT_DUPLICATES_PER_SECOND);
+    }
+
+    void recordUrgentAnswer() {
+        urgentBudget.deposit(DUPLICATES_PER_URGENT_ANSWER);
     }
 
     void recordChunk() {
@@ -115,7 +130,9 @@ final class HedgePolicy {
         // Several slow attempts suggest congestion, which one more would add to.
         long latestNanos = forecast.nowNanos + maxDurationNanos / Math.max(1, liveCount);
         if (request.isUrgent()) {
-            return sender.trySend(request, latestNanos);
+            boolean sent = canAffordUrgentDuplicate() && sender.trySend(request, latestNanos);
+            urgentBudget.consume(sent ? 1 : 0);
+            return sent;
         }
         boolean affordable = liveCount == 0
                 || (budget.getTokens() >= 1 && !forecast.mayWaitForDownlink(request.openAttempts.getLast()));
@@ -123,6 +140,11 @@ final class HedgePolicy {
                 affordable && latestNanos > forecast.getDrainedNanos(request) && sender.trySend(request, latestNanos);
         budget.consume(sent && liveCount > 0 ? 1 : 0);
         return sent;
+    }
+
+    private boolean canAffordUrgentDuplicate() {
+        return urgentBudget.getTokens() >= 1
+                && transport.getCongestedDownlinkBytesPerSecond().isEmpty();
     }
 
     private static long getExpectedNanos(Request request) {

@@ -40,6 +40,7 @@ public final class RequestScheduler {
     private final TunnelPool pool;
     private final Counters counters;
     private final HedgePolicy hedgePolicy;
+    private final InteractiveWindow interactiveWindow;
     private final DownlinkEstimator downlink = new DownlinkEstimator();
     private final SlowTunnelDetector slowTunnelDetector = new SlowTunnelDetector();
     private final RequestQueue queue = new RequestQueue();
@@ -57,7 +58,8 @@ public final class RequestScheduler {
         this.host = host;
         this.pool = pool;
         this.counters = counters;
-        this.hedgePolicy = new HedgePolicy(host.scheduler());
+        this.hedgePolicy = new HedgePolicy(host);
+        this.interactiveWindow = new InteractiveWindow(host.scheduler());
         this.roundAlarm = new Alarm(host.scheduler(), this::runRound);
         pool.setChangeListener(this::runRoundSoon);
     }
@@ -129,9 +131,11 @@ public final class RequestScheduler {
             if (downlinkCongested) {
                 TimeoutPolicy.recordDownlinkCongestion(request, nowNanos);
             }
-            if (nowNanos >= TimeoutPolicy.getDeadlineNanos(request)) {
+            if (!request.isFinished() && nowNanos >= TimeoutPolicy.getDeadlineNanos(request)) {
+                interactiveWindow.recordTimeout(request);
                 request.fail();
             }
+            interactiveWindow.refuseIfOverdue(request, nowNanos);
         }
         requests = requests.stream()
                 .filter(request -> !request.isFinished())
@@ -163,7 +167,9 @@ public final class RequestScheduler {
             sendAttempt(request.createAttempt(choice.table(), nowNanos, choice.readyAtNanos()), forecast);
             return true;
         };
-        queue.sendUrgentRequests(request -> sender.trySend(request, Long.MAX_VALUE));
+        interactiveWindow.startRound(requests);
+        queue.sendUrgentRequests(
+                request -> interactiveWindow.permitsAttempt(request) && sender.trySend(request, Long.MAX_VALUE));
         hedgePolicy.sendDuplicates(requests, forecast, sender);
         queue.sendBulkRequests(request -> sender.trySend(request, Long.MAX_VALUE));
         usable.forEach(RequestTable::sendBatch);
@@ -177,6 +183,9 @@ public final class RequestScheduler {
     private void sendAttempt(Attempt attempt, Forecast forecast) {
         Request request = attempt.request;
         counters.increment(request.attemptCount > 1 ? Counters.Event.CLIENT_RETRIES : Counters.Event.CLIENT_ATTEMPTS);
+        if (request.attemptCount == 1) {
+            interactiveWindow.recordFirstAttempt(request);
+        }
         if (request.owner.claimsTunnels) {
             pool.claimTunnel(attempt.table.tunnel, request.owner);
         }
@@ -214,6 +223,12 @@ public final class RequestScheduler {
             if (answer instanceof FetchResult.Found) {
                 downlink.recordChunk(host.scheduler().getNanoTime());
                 hedgePolicy.recordChunk();
+            }
+            if (attempt.request.isUrgent()
+                    && !attempt.request.isFinished()
+                    && !(answer instanceof FetchResult.RetryLater)) {
+                interactiveWindow.recordAnswer();
+                hedgePolicy.recordUrgentAnswer();
             }
             attempt.markAnswered();
 

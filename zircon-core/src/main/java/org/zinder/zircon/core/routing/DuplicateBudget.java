@@ -6,7 +6,7 @@ import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.support.TokenBucket;
 
 /**
- * Limits the chunk requests that one hop repeats after a missed acknowledgement. A duplicate that bypasses a crashed peer
+ * Limits the requests that one hop repeats after a missed acknowledgement. A duplicate that bypasses a crashed peer
  * replaces its original. One that bypasses a congested peer doubles the rest of the path, and can do so again at each
  * hop. So only timely acknowledgements earn duplicates, and one whose peer proves to be alive costs extra. See
  * {@code journal/overload.md}.

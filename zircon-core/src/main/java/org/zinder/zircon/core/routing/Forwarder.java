@@ -42,7 +42,8 @@ final class Forwarder {
     private final CongestionEstimator congestion;
     private final Counters counters;
     private final TokenBucket rerouteBudget;
-    private final DuplicateBudget duplicateBudget;
+    private final DuplicateBudget chunkDuplicateBudget;
+    private final DuplicateBudget maintenanceDuplicateBudget;
 
     private int openInsertCount;
 
@@ -52,7 +53,8 @@ final class Forwarder {
         this.congestion = congestion;
         this.counters = counters;
         this.rerouteBudget = new TokenBucket(host.scheduler(), REROUTE_BURST, REROUTES_PER_SECOND);
-        this.duplicateBudget = new DuplicateBudget(host.scheduler());
+        this.chunkDuplicateBudget = new DuplicateBudget(host.scheduler());
+        this.maintenanceDuplicateBudget = new DuplicateBudget(host.scheduler());
     }
 
     static TrafficClass getTrafficClass(Operation operation) {
@@ -138,17 +140,17 @@ final class Forwarder {
             if (!(route.operation() instanceof Operation.Insert)) {
                 congestion.recordAcknowledgement(peer.getMember().id(), excessDelayNanos);
             }
-            if (!late && route.operation() instanceof Operation.OnChunk) {
-                duplicateBudget.recordTimelyAcknowledgement();
+            if (!late) {
+                getDuplicateBudget().recordTimelyAcknowledgement();
             }
         }
 
         /** On an overloaded host, maintenance has one open attempt per hop, so it cannot multiply along its path. */
         @Override
         public void onAcknowledgementMissed(Peer peer) {
-            if (route.operation() instanceof Operation.OnChunk
-                    ? canReroute() && duplicateBudget.tryAcquire(peer::isSuspected)
-                    : !transport.isOverloaded()) {
+            if ((route.operation() instanceof Operation.OnChunk || !transport.isOverloaded())
+                    && canReroute()
+                    && getDuplicateBudget().tryAcquire(peer::isSuspected)) {
                 reroute();
             }
         }
@@ -173,6 +175,11 @@ final class Forwarder {
             if (openAttemptCount == 0 || refused) {
                 finish(FetchResult.RETRY_LATER);
             }
+        }
+
+        /** Maintenance peaks after a mass failure, and must not spend the duplicates that fetches need then. */
+        private DuplicateBudget getDuplicateBudget() {
+            return route.operation() instanceof Operation.OnChunk ? chunkDuplicateBudget : maintenanceDuplicateBudget;
         }
 
         private boolean canReroute() {

@@ -1,12 +1,14 @@
 package org.zinder.zircon.core.tunnel;
 
 import java.time.Duration;
+import java.util.random.RandomGenerator;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
+import org.zinder.zircon.core.support.DecayingCounter;
 import org.zinder.zircon.core.support.TokenBucket;
 
 /** Decides when the next tunnel may be built: at a bounded rate, and slowly after failures or on an overloaded host. */
@@ -35,18 +37,29 @@ final class BuildPacer {
      */
     private static final int UNTHROTTLED_FIRST_BUILD_COUNT = 4;
 
+    /** Tunnels that are stalled or broke recently. About three suggest a mass failure, after which all nodes rebuild. */
+    private static final double MASS_FAILURE_TUNNEL_COUNT = 2.5;
+
+    private static final Duration BREAK_MEMORY = Duration.ofSeconds(40);
+    private static final Duration MEAN_MASS_FAILURE_BUILD_INTERVAL = Duration.ofSeconds(6);
+
     private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final DecayingCounter breaks;
     private final Alarm retryAlarm;
     private final TokenBucket budget;
     private final Backoff backoff;
     private final OverloadThrottle throttle;
     private long unthrottledBuildCount;
     private long buildAfterNanos;
+    private long surplusBuildAfterNanos;
     private int consecutiveFailureCount;
 
     /** A refusal sets {@code retryAlarm}, unless it waits for the end of a running build. */
     BuildPacer(Host host, Role role, Alarm retryAlarm) {
         this.scheduler = host.scheduler();
+        this.random = host.random();
+        this.breaks = new DecayingCounter(scheduler, BREAK_MEMORY);
         this.retryAlarm = retryAlarm;
         this.budget = new TokenBucket(scheduler, BUILD_BURST, BUILDS_PER_SECOND);
         this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(30), host.random());
@@ -65,6 +78,25 @@ final class BuildPacer {
             retryAlarm.runWithin(waitNanos);
         }
         return waitNanos > 0;
+    }
+
+    /** Spaces the builds that the node can do without after a mass failure. {@code stalledCount} counts its stalled tunnels. */
+    boolean tryAcquireSurplusBuild(int stalledCount) {
+        long nowNanos = scheduler.getNanoTime();
+        if (stalledCount + breaks.getCount() < MASS_FAILURE_TUNNEL_COUNT) {
+            return true;
+        }
+        if (nowNanos < surplusBuildAfterNanos) {
+            retryAlarm.runWithin(surplusBuildAfterNanos - nowNanos);
+            return false;
+        }
+        surplusBuildAfterNanos = nowNanos
+                + Alarm.addJitter(MEAN_MASS_FAILURE_BUILD_INTERVAL, random).toNanos();
+        return true;
+    }
+
+    void recordBreak() {
+        breaks.increment();
     }
 
     /** {@code tunnelCount} includes stalled tunnels and running builds. */

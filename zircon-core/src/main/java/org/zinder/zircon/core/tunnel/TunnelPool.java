@@ -150,6 +150,7 @@ public final class TunnelPool {
                     if (!wasExpired && tunnel.owner == null && broken.size() < TARGET_COUNT) {
                         broken.add(tunnel);
                     }
+                    pacer.recordBreak();
                 }
                 maintainSoon();
             }
@@ -176,7 +177,8 @@ public final class TunnelPool {
                 maintenanceAlarm.runWithin(BuildPacer.POLL_INTERVAL);
                 return;
             }
-            if (!pacer.tryAcquire(!hasTwoExitColors(), active.size() + buildingGuards.size())) {
+            if ((hasEnoughFreeTunnels() && !pacer.tryAcquireSurplusBuild(active.size() - countUsable()))
+                    || !pacer.tryAcquire(!hasTwoExitColors(), active.size() + buildingGuards.size())) {
                 return;
             }
             buildingGuards.add(guard);
@@ -190,18 +192,25 @@ public final class TunnelPool {
                 .toList();
     }
 
+    private int countFreeTunnels() {
+        return (int) listCurrentTunnels().stream().filter(Tunnel::isFree).count();
+    }
+
+    private boolean hasEnoughFreeTunnels() {
+        return countFreeTunnels() + buildingGuards.size() >= MIN_FREE_COUNT
+                && (hasTwoExitColors() || !buildingGuards.isEmpty());
+    }
+
     private int countMissing() {
         List<Tunnel> current = listCurrentTunnels();
-        int unownedCount =
-                (int) current.stream().filter(tunnel -> tunnel.owner == null).count();
         int unusedGuardCount = (int) tunnels.listLinkedGuards().stream()
                 .filter(guard ->
                         !guard.isSuspected() && Collections.frequency(failedGuards, guard) < MAX_GUARD_FAILURES)
                 .filter(guard -> current.stream().noneMatch(tunnel -> tunnel.getGuard() == guard))
                 .filter(guard -> countBroken(guard) == 0)
                 .count();
-        int missingCount =
-                Math.max(Math.max(TARGET_COUNT - current.size(), MIN_FREE_COUNT - unownedCount), unusedGuardCount);
+        int missingCount = Math.max(
+                Math.max(TARGET_COUNT - current.size(), MIN_FREE_COUNT - countFreeTunnels()), unusedGuardCount);
         return hasTwoExitColors() ? missingCount : Math.max(missingCount, 1);
     }
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.link.LinkFixture;
 import org.zinder.zircon.core.link.Peer;
@@ -112,9 +111,6 @@ class RouterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "lookups are repeated outside the duplicate budget, which multiplies the load after a mass failure",
-            withExceptions = AssertionError.class)
     void repeatedLookupsStayWithinTheDuplicateBudget() {
         List<Peer> silentPeers = connectSilentPeers();
         int lookupCount = 50;

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -77,27 +76,39 @@ class SlowDownlinkTest {
         }
     }
 
+    /** The downlink delivers about 20 chunks a second, and the reader requests 100. */
     @Test
-    @ExpectedToFail(
-            value = "single chunks that exceed the capacity are sent and time out, instead of being refused at once",
-            withExceptions = AssertionError.class)
-    void excessSingleChunksAreRefusedAtOnce() {
+    void excessSingleChunksAreRefusedAndTheOthersArrive() {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().getLast(), OVERLOAD_FETCH_COUNT);
+            SimulatedNode reader = startSlowReader(network);
             List<FetchResult> results = new ArrayList<>();
-            startOverloadedReader(network, results::add);
+            for (int index = 0; index < 3_000; index++) {
+                fetchSingleChunk(reader, keys.get(index % keys.size()), index < 2_000 ? _ -> {} : results::add);
+                network.runFor(Duration.ofMillis(10));
+            }
             network.runFor(Duration.ofSeconds(2));
 
-            assertThat(results).contains(FetchResult.RETRY_LATER);
+            assertThat(results).hasSizeGreaterThan(950);
+            assertThat(results).filteredOn(FetchResult.Found.class::isInstance).hasSizeGreaterThan(150);
+
+            network.runFor(Duration.ofSeconds(5));
+            results.clear();
+            keys.subList(0, 20).forEach(key -> fetchSingleChunk(reader, key, results::add));
+            network.runFor(Duration.ofSeconds(5));
+            assertThat(results).hasSize(20).allMatch(FetchResult.Found.class::isInstance);
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "duplicates of single chunks have no budget, and so prolong an overload",
-            withExceptions = AssertionError.class)
     void overloadAddsFewDuplicatesOfSingleChunks() {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
-            SimulatedNode reader = startOverloadedReader(network, _ -> {});
+            List<ChunkKey> keys =
+                    Networks.saveChunks(network, network.getNodes().getLast(), OVERLOAD_FETCH_COUNT);
+            SimulatedNode reader = startSlowReader(network);
+
+            keys.forEach(key -> fetchSingleChunk(reader, key, _ -> {}));
             network.runFor(Duration.ofSeconds(5));
 
             assertThat(Networks.getStatus(reader).counters().get("client_retries"))
@@ -105,13 +116,14 @@ class SlowDownlinkTest {
         }
     }
 
-    private static SimulatedNode startOverloadedReader(SimulatedNetwork network, Consumer<FetchResult> callback) {
-        List<ChunkKey> keys = Networks.saveChunks(network, network.getNodes().getLast(), OVERLOAD_FETCH_COUNT);
+    private static SimulatedNode startSlowReader(SimulatedNetwork network) {
         SimulatedNode reader = network.createNode(Role.READER, SLOW_LINK);
         reader.start();
         network.runFor(Duration.ofSeconds(30));
-        keys.forEach(key ->
-                reader.getProtocolNode().getSharedSession().fetch(key, ChunkSession.Urgency.INTERACTIVE, callback));
         return reader;
+    }
+
+    private static void fetchSingleChunk(SimulatedNode reader, ChunkKey key, Consumer<FetchResult> callback) {
+        reader.getProtocolNode().getSharedSession().fetch(key, ChunkSession.Urgency.INTERACTIVE, callback);
     }
 }

@@ -1,0 +1,66 @@
+package org.zinder.zircon.testbed.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** The work that follows the loss of a fifth must not start everywhere at once. */
+class MassFailureTest {
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
+
+    @AutoClose
+    private final SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 40);
+
+    @Test
+    void repairIsSpreadOverTime() {
+        Networks.saveChunks(network, network.getNodes().getLast(), 600);
+
+        LongSummaryStatistics copies = sampleCounter(crashFifth(), "repaired_chunks", 36);
+
+        assertThat(copies.getMax()).isLessThan(copies.getSum() / 5);
+    }
+
+    @Test
+    void replacementOfTunnelsIsSpreadOverTime() {
+        List<SimulatedNode> survivors = crashFifth();
+
+        LongSummaryStatistics builds = sampleCounter(survivors, "tunnels_built", 18);
+
+        assertThat(builds.getMax()).isLessThan(builds.getSum() / 3);
+        assertThat(survivors).allMatch(node -> Networks.getStatus(node).tunnelCount() >= 12);
+    }
+
+    /** Returns the survivors. */
+    private List<SimulatedNode> crashFifth() {
+        network.runFor(Duration.ofMinutes(3));
+        List<SimulatedNode> survivors = new ArrayList<>(network.getNodes());
+        survivors.removeAll(Networks.selectFifth(network));
+        Networks.selectFifth(network).forEach(SimulatedNode::crash);
+        return survivors;
+    }
+
+    /** Returns the increases of the counter in {@code sampleCount} consecutive intervals. */
+    private LongSummaryStatistics sampleCounter(List<SimulatedNode> nodes, String counterName, int sampleCount) {
+        LongSummaryStatistics increases = new LongSummaryStatistics();
+        for (int index = 0; index < sampleCount; index++) {
+            long earlierCount = sumCounter(nodes, counterName);
+            network.runFor(SAMPLE_INTERVAL);
+            increases.accept(sumCounter(nodes, counterName) - earlierCount);
+        }
+        return increases;
+    }
+
+    private static long sumCounter(List<SimulatedNode> nodes, String counterName) {
+        return nodes.stream()
+                .mapToLong(node -> Networks.getStatus(node).counters().getOrDefault(counterName, 0L))
+                .sum();
+    }
+}
