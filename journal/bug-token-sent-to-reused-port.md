@@ -14,8 +14,10 @@ addresses: otherwise the other program could relay it from the restarted node, e
 one. The client now uses HttpCore's blocking connection. A Unix domain socket would need another client too, has a short path
 limit, and cannot be created on a full disk.
 
-The page and `curl` cannot make this check.
-
 **Cost.** A new loopback connection and one more exchange for each request. Commands refuse a running node of 0.2.0.
 
 **Test.** `ApiConnectionTest.programOnTheNodesFormerPort…` and `endpointOfAForwardedPort…`.
+
+**Open.** The page and `curl` cannot tie a request to the connection that gave the proof
+(`DocumentedCurlTest.programOnTheNodesFormerPortGetsNoToken`, expected to fail). A separate challenge before each request was not
+built, because a relay to the restarted node passes it. A reload would also run the other program's script in the page's origin.
