@@ -14,12 +14,15 @@ A forwarder with a second IP address passed that check. So an address that is no
 seeds at their listed addresses, or from peers at addresses that they have signed. One member has one such vote. By induction the
 other voter is reached directly, and reports the true address.
 
-**Tests.** `OwnContactTest.joinersThatOneMemberForwardsDoNotConfirmItsAddress` and
-`joinersThatOneMemberForwardsDoNotConfirmItsSecondAddress`.
+An independent test then ran 16 volunteers behind NAT with one of two seeds down. Nobody had a second vote, so 13 nodes stayed
+without guards. 12 agreeing peers of any kind now suffice too. A timeout was rejected, since the forwarder would wait for it.
 
-**Cost.** A node behind NAT verifies up to two proofs for each attempt. If all nodes but one seed are behind NAT, and the network
-restarts while its other seeds are down, they become guards only once a second seed or a node with a public address runs.
+**Tests.** `OwnContactTest.joinersThatOneMemberForwardsDoNotConfirmItsAddress`, `joinersThatOneMemberForwardsDoNotConfirmItsSecondAddress`
+and `twelvePeersConfirmATranslatedAddressWhileOnlyOneSeedRuns`.
 
-**Open.** The second rule does not apply if the authority lists only one seed (`onlyListedSeedDoesNotGetItsSecondAddressSigned`,
-expected to fail). No rule could: all that a joiner learns comes through that seed, which can reproduce each datagram of an honest
-network whose other nodes are all behind NAT. Refusing to sign would leave such a network without guards for good.
+**Cost.** A node behind NAT verifies the proofs of its peers until two are valid. Among fewer than 13 nodes, which are too few to
+store files, it may not become a guard while only one seed runs.
+
+**Open.** The only live seed can still do this to 12 simultaneous joiners, or to 3 if the authority lists no other seed
+(`onlyListedSeedDoesNotGetItsSecondAddressSigned`, expected to fail). No rule can exclude it: all that a joiner learns comes through
+that seed, which can reproduce each datagram of an honest network whose other nodes are all behind NAT.

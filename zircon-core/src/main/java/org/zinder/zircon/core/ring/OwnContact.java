@@ -28,6 +28,12 @@ import org.zinder.zircon.core.support.Alarm;
 final class OwnContact {
     private static final int MIN_VOTE_COUNT = 2;
 
+    /**
+     * This many votes of any peers suffice too, or a network whose nodes are behind NAT would have no guards while only one
+     * seed runs. The smallest usable network has 16 nodes.
+     */
+    private static final int UNVERIFIED_VOTE_COUNT = 12;
+
     private final Cryptography cryptography;
     private final Transport transport;
     private final PeerTable peers;
@@ -70,12 +76,14 @@ final class OwnContact {
     }
 
     private void updateNotice() {
-        InetSocketAddress confirmed = findConfirmedAddress();
+        List<InetSocketAddress> votes = listVotes();
+        InetSocketAddress confirmed = findMajority(votes);
         ContactNotice signed = notice != null && notice.addressProof() != null ? notice : null;
         ContactNotice current;
         if (confirmed != null
                 && (signed == null || !confirmed.equals(signed.address()))
-                && isIndependentlyConfirmed(confirmed)) {
+                && (Collections.frequency(votes, confirmed) >= UNVERIFIED_VOTE_COUNT
+                        || isIndependentlyConfirmed(confirmed))) {
             current = new ContactNotice(confirmed, cryptography.signAddress(confirmed), guardLoad);
         } else if (signed != null) {
             current = new ContactNotice(signed.address(), signed.addressProof(), guardLoad);
@@ -119,7 +127,7 @@ final class OwnContact {
         return voter.getAddress().equals(observed.getAddress()) && observed.getPort() != transport.getLocalPort();
     }
 
-    private @Nullable InetSocketAddress findConfirmedAddress() {
+    private List<InetSocketAddress> listVotes() {
         List<InetSocketAddress> votes = new ArrayList<>();
         for (Peer peer : peers.getRoutingTable().getPeers()) {
             if (peer.getContactNotice() instanceof ContactNotice stated
@@ -129,6 +137,10 @@ final class OwnContact {
                 votes.add(status.observedAddress());
             }
         }
+        return votes;
+    }
+
+    private static @Nullable InetSocketAddress findMajority(List<InetSocketAddress> votes) {
         int requiredCount = Math.max(MIN_VOTE_COUNT, votes.size() / 2 + 1);
         return votes.stream()
                 .filter(address -> Collections.frequency(votes, address) >= requiredCount)

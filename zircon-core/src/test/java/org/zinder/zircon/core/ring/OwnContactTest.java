@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
@@ -22,13 +24,14 @@ import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 
-/** Three peers at one IP address, with the ports 1 to 3, agree on this node's address. */
+/** Peers at one IP address, with ports from 1 on, agree on this node's address. */
 class OwnContactTest {
     private static final InetSocketAddress TRANSLATED_ADDRESS =
             new InetSocketAddress(InetAddress.ofLiteral("192.0.2.1"), 20_000);
     private static final Opaque VALID_PROOF = Opaque.of(new byte[] {1});
 
     private final LinkFixture fixture = new LinkFixture();
+    private int peerCount = 3;
     private List<Integer> seedPorts = List.of(1, 100);
     private Map<Integer, Opaque> proofsByPort = Map.of();
 
@@ -50,6 +53,14 @@ class OwnContactTest {
         proofsByPort = Map.of(1, VALID_PROOF, 2, Opaque.of(new byte[] {2}));
 
         assertThat(isSigned(TRANSLATED_ADDRESS)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11, false", "12, true"})
+    void twelvePeersConfirmATranslatedAddressWhileOnlyOneSeedRuns(int count, boolean expectedSigned) {
+        peerCount = count;
+
+        assertThat(isSigned(TRANSLATED_ADDRESS)).isEqualTo(expectedSigned);
     }
 
     @Test
@@ -107,7 +118,7 @@ class OwnContactTest {
                         .filter(peer -> peer.getRemoteAddress().equals(seed))
                         .findAny()
                         .orElse(null));
-        for (int count = 0; count < 3; count++) {
+        for (int count = 0; count < peerCount; count++) {
             Peer peer = fixture.connect(fixture.addRemoteNode(Color.BLUE));
             peer.onMessage(new PeerStatus(
                     1,
