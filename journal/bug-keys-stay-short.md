@@ -9,5 +9,10 @@
 | Under churn, 37 of 40,000 keys were short for over two hours | Unknown | |
 | A node that restarts often scrubs only part of its store in 30 days | The cursor starts at a random key. | Save the cursor. |
 
-**Test.** `LyingNeighborTest.keysAreRepairedAlthoughTheSelectedNodeNeverPulls` is
-expected to fail. The other rows have no test. In a simulation of 20 nodes with one that claimed each `Store`, ten inserts left no key below 12 copies.
+**Tests.** `LyingNeighborTest.acknowledgedInsertHasKCopiesAlthoughAReplicaLies` and `keysAreRepairedAlthoughTheSelectedNodeNeverPulls` are
+expected to fail. The last two rows have no test. An earlier form of the first test passed, because its liar did not repeat its claim
+when the client counted the copies, so those inserts were never acknowledged.
+
+That is a further open bug: such a liar blocked 25 of 30 inserts among 20 simulated nodes, since each round selects it again. A repeated
+insert would have to ask for an extra copy, which the protocol cannot express.
+`insertSucceedsAlthoughAReplicaClaimsACopyAndThenDeniesIt` is expected to fail.

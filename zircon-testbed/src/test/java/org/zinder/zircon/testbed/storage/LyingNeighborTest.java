@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
@@ -135,6 +137,59 @@ class LyingNeighborTest {
 
             assertThat(archive.runUntilReplicated(Duration.ofMinutes(10))).isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an insert counts a copy that its replica only claims",
+            withExceptions = AssertionError.class)
+    void acknowledgedInsertHasKCopiesAlthoughAReplicaLies() {
+        try (Archive archive = new Archive(1, 20)) {
+            installFalseAcknowledger(
+                    archive, query -> query instanceof StorageQuery.Probe || query instanceof StorageQuery.Verify);
+
+            for (int count = 0; count < 10; count++) {
+                if (archive.insertChunk(archive.network.getNodes().getFirst())) {
+                    assertThat(archive.listHolders(archive.keys.getLast()))
+                            .hasSizeGreaterThanOrEqualTo(Archive.REPLICA_COUNT);
+                }
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each round of an insert selects the same replica, whose copy the count then misses",
+            withExceptions = AssertionError.class)
+    void insertSucceedsAlthoughAReplicaClaimsACopyAndThenDeniesIt() {
+        try (Archive archive = new Archive(1, 20)) {
+            installFalseAcknowledger(archive, _ -> false);
+
+            for (int count = 0; count < 10; count++) {
+                assertThat(archive.insertChunk(archive.network.getNodes().getFirst()))
+                        .isTrue();
+            }
+        }
+    }
+
+    /** The last node acknowledges each store without writing, and confirms a copy to the queries that {@code isConfirmed} selects. */
+    private static void installFalseAcknowledger(Archive archive, Predicate<StorageQuery> isConfirmed) {
+        SimulatedNode liar = archive.network.getNodes().getLast();
+        liar.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                switch (message) {
+                    case Message.Request(int requestId, StorageQuery.Store _) ->
+                        link.send(new Message.Response(requestId, new StorageAnswer.Stored()), TrafficClass.CONTROL);
+                    case Message.Request(int requestId, StorageQuery query)
+                    when isConfirmed.test(query) ->
+                        link.send(new Message.Response(requestId, KeyState.COMMITTED), TrafficClass.CONTROL);
+                    default -> protocol.onMessage(message);
+                }
+            }
+        }));
+        liar.restart();
+        archive.network.runFor(Duration.ofMinutes(2));
     }
 
     @Test
