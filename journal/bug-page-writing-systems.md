@@ -15,3 +15,7 @@ PDF search. Each line or block follows the majority of its letters.
 
 **Cost.** The text layer of a PDF page appears at once instead of in parts. Visual order is ambiguous where numbers adjoin Latin
 words, and mirrored brackets are left as the file has them.
+
+**Found in the fix** by an independent test of the clients: Hebrew text showed `%20` for 20%, and a browser's PDF `)text(`. A percent or
+currency sign now stays with its number unless the line is Arabic (`percentSignFollowsItsNumber…`). The brackets are still open, since a
+file does not say whether it has mirrored them (`bracketsEncloseTheirText…` is expected to fail).

@@ -11,3 +11,6 @@ such path".
 words before its last, so that an absent `a.pdf copy.pdf` still does not open `a.pdf`.
 
 **Test.** `PastedPathTest`.
+
+A second test found that `**LINK/clip.mp4**` and `「LINK/clip.mp4」を見て` failed too. Emphasis marks and full-width brackets that open before
+the link now end its path, like quotes (`LinkTargetTest.emphasisAndFullWidthBracketsEndThePath`).

@@ -7,8 +7,11 @@ import java.util.regex.Pattern;
 
 /** The id and the path of a link in a message. The id's checksum tells it from the words around it. */
 record PastedLink(String id, String path) {
-    private static final String OPENING_DELIMITERS = "\"'`<([{“‘«";
-    private static final String CLOSING_DELIMITERS = "\"'`>)]}”’»";
+    private static final String OPENING_DELIMITERS = "\"'`<([{“‘«「『（【《〈*_";
+    private static final String CLOSING_DELIMITERS = "\"'`>)]}”’»」』）】》〉*_";
+    /** These mark emphasis only directly before the link. Otherwise they may be a bullet. */
+    private static final Pattern DETACHED_EMPHASIS = Pattern.compile("[*_](?=\\S*\\s)");
+
     private static final Pattern WORD = Pattern.compile("\\p{Alnum}+");
     private static final Pattern SCHEME = Pattern.compile("(?i)zircon:\\P{Alnum}*+");
     private static final Pattern PATH_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}/]*+/");
@@ -119,7 +122,8 @@ record PastedLink(String id, String path) {
         while (start > 0 && !Character.isLetterOrDigit(text.charAt(start - 1))) {
             start--;
         }
-        String punctuation = text.substring(start, end);
+        String punctuation =
+                DETACHED_EMPHASIS.matcher(text.substring(start, end)).replaceAll("");
         return start == 0 ? punctuation : punctuation.replaceFirst("^\\S*\\s", "");
     }
 

@@ -53,6 +53,14 @@ class LinkTargetTest {
         assertThat(LinkTarget.parse(text.toUpperCase(Locale.ROOT)).link()).isEqualTo(LINK);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"**%s**", "Watch *%s* now", "_%s_", "「%s」を見て", "请看《%s》吧", "（%s）", "* %s", "a*b %s"})
+    void emphasisAndFullWidthBracketsEndThePath(String template) {
+        assertThat(LinkTarget.parse(template.formatted(LINK.toUri() + "/a*b_c.mp4"))
+                        .path())
+                .isEqualTo("a*b_c.mp4");
+    }
+
     @Test
     void pathKeepsItsPunctuationButNotTheQuotesAroundTheLink() {
         assertThat(LinkTarget.parse(LINK.toUri() + "/كتب/a (1)").path()).isEqualTo("كتب/a (1)");

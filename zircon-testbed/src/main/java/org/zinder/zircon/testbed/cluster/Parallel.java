@@ -35,7 +35,7 @@ public final class Parallel {
             } catch (ExecutionException e) {
                 switch (e.getCause()) {
                     case IOException cause -> throw cause;
-                    case UncheckedIOException cause -> throw new IOException(cause.getMessage(), cause);
+                    case UncheckedIOException cause -> throw cause.getCause();
                     case RuntimeException cause -> throw cause;
                     case null, default -> throw new IllegalStateException(e);
                 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Keys;
 
 /** Letter variants, digits, the direction of lines, and vertical text. */
@@ -66,6 +67,31 @@ class WritingSystemBrowserTest extends BrowserTestBase {
         browser.waitForElement(".highlight.selected");
         browser.clickButton("Text view");
         browser.waitForFrameText("متن PDF فارسی 12");
+    }
+
+    @Test
+    void percentSignFollowsItsNumberInHebrewAndArabicPdfText() throws IOException {
+        openTextView("20% \u05d1\u05d0");
+        browser.waitForFrameText("\u05d0\u05d1 20%");
+        openTextView("%20 \u062f\u0631");
+        browser.waitForFrameText("\u0631\u062f 20%");
+    }
+
+    /** A browser's PDF export maps a mirrored bracket to the character that it looks like. Other programs do not. */
+    @Test
+    @ExpectedToFail(
+            value = "a PDF does not say whether its brackets are mirrored",
+            withExceptions = AssertionError.class)
+    void bracketsEncloseTheirTextInRightToLeftPdfText() throws IOException {
+        openTextView("(\u05d1\u05d0) \u05d2");
+        browser.waitForFrameText("\u05d0\u05d1");
+        assertThat((String) browser.evaluateScript(FRAME + ".body.innerText")).contains("(\u05d0\u05d1)");
+    }
+
+    private void openTextView(String glyphs) throws IOException {
+        openFile("a.pdf", PdfFixture.createGlyphLine(glyphs));
+        browser.waitForElement(".textLayer span");
+        browser.clickButton("Text view");
     }
 
     @Test

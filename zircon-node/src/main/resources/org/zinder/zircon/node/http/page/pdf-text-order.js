@@ -4,7 +4,7 @@
 import { inferDirection, RIGHT_TO_LEFT_LETTER } from "./text-direction.js";
 
 /** These match the types of `getBidiType`. */
-const LEFT_TO_RIGHT_RUN = /(?=[^R]*L)[LN](?:[^R]*[LN])?|N+(?:SN+)*/g;
+const LEFT_TO_RIGHT_RUN = /(?=[^R]*L)[LN](?:[^R]*[LN])?|T*N+(?:SN+)*T*/g;
 const RIGHT_TO_LEFT_RUN = /R(?:[^L]*R)?/g;
 
 /** Applies to the text layer, the search and `getTextContent`, whose offsets must agree. Returns `pdf`. */
@@ -68,7 +68,9 @@ function listGlyphs(item) {
 function reorderGlyphs(glyphs, direction) {
   const isRightToLeft = direction === "rtl";
   const result = isRightToLeft ? glyphs.toReversed() : [...glyphs];
-  const types = result.map(getBidiType).join("");
+  // After an Arabic letter, a percent or currency sign is no part of its number.
+  const isArabic = glyphs.some(({ character }) => /\p{sc=Arabic}/u.test(character));
+  const types = result.map(getBidiType).join("").replaceAll("T", isArabic ? "O" : "T");
   for (const { 0: { length }, index } of types.matchAll(isRightToLeft ? LEFT_TO_RIGHT_RUN : RIGHT_TO_LEFT_RUN)) {
     const run = result.slice(index, index + length);
     (isRightToLeft ? run.reverse() : reorderGlyphs(run, "rtl")).forEach((glyph, offset) => (result[index + offset] = glyph));
@@ -76,10 +78,11 @@ function reorderGlyphs(glyphs, direction) {
   return result;
 }
 
-/** R and L are letters by their direction, N is a digit, S can separate the digits of one number, and O is the rest. */
+/** R and L are letters by their direction, N is a digit, S can separate the digits of one number, T can adjoin it, and O is the rest. */
 function getBidiType({ character }) {
   if (/\p{L}/u.test(character)) return RIGHT_TO_LEFT_LETTER.test(character) ? "R" : "L";
   if (/\p{Nd}/u.test(character)) return "N";
+  if (/[%#°\p{Sc}]/u.test(character)) return "T";
   return /[-.,:/\u066b\u066c]/.test(character) ? "S" : "O";
 }
 
