@@ -1,5 +1,7 @@
 # Evidence for a denial
 
+[Storage](../docs/storage.md#the-quorum) has the rules and their values. This page has the argument, what random tests showed, and the limits.
+
 ## Problem
 
 A node earned the right to deny a key by counting the nodes that it saw, and by reconciling with its present neighbors.
@@ -16,53 +18,59 @@ A false not-found needs one of three things, and each has its own rule.
 
 ## The quorum
 
-A node saves a roster: its ring neighbors and routing peers, with their addresses. It keeps their links, and dials them when it
-lacks the quorum. The roster changes only while the node is intact. A new peer enters at once, and becomes a voter after 30 s. A
-member leaves 30 s after its link did, which is longer than a partition takes to show.
-
-A node has level 1 if it is linked to over 60% of its roster and of its voters, and level n + 1 if over 60% of its voters have level n.
-A node that fails the size test advertises level 0. Level 3 is the quorum.
-
-- **Two sides.** Equal rosters give at most one side over 60%. A change of the roster needs the quorum before and after it, since
-  additions count at once and removals only later. In a large network the rosters are different random samples, and the levels
-  amplify the test: a side of a half passes level 1 rarely, and level 3 needs most voters of most voters to pass.
-- **New and wiped nodes** are on no roster of a cut-off side, and a wiped node has level 0, so they add nothing.
+- **Two sides.** Equal rosters give at most one side over 60%. An addition counts at once and a removal only after 35 s, which is
+  longer than a partition takes to show, so a change needs the quorum before and after it. In a large network the rosters are different
+  random samples, and the levels amplify the test: a side of a half passes level 1 rarely, and each further level needs most voters to pass.
+- **New and wiped nodes** are no voters, and have level 0, so they add nothing.
 - **An old roster** does not suffice. Those of its voters that have a newer one have level 0 without their own quorum.
-- **Joins.** A node without the quorum is intact while two peers sponsor it and it passes the size test. A sponsor has the quorum, or
-  is sponsored over at most three steps. One liar sponsors nobody. After 30 s the node has its own roster, which outlasts
-  any detection of a partition by its sponsors.
-- **A new network.** Twelve linked nodes that have never heard of a roster found one. Whoever has heard of one saves that fact and
-  passes it on. A node with a bulletin knows that its network exists, and founds none unless that bulletin states a node count.
-- **An upgrade, or a bulletin with a node count,** makes a node trust the size test for 30 s, and then take a roster.
+- **Joins.** Two sponsors let a node work before it has voters. One liar sponsors nobody.
+- **The first seconds.** Links stay open for 6 to 16 s after a partition has begun. A coordinator that meets a silent node therefore
+  polls its roster before it answers, and a sponsored one has its sponsors poll theirs.
+- **A new network.** Whoever has heard of a roster saves that fact and passes it on. A bulletin also proves that the network exists.
 
 ## Custody
-
-A node saves the arcs of which it has custody, and denies keys only there. Custody is *current* while the node has stayed in the
-replica set, intact and without a store fault. Otherwise, as after a restart, it is *interrupted*.
-
-At the end of a reconciliation, a node that lacks current custody of a replica arc asks its neighbors, and names the nodes that it has compared. Each
-answers with its arcs, and with the keys that it knows and that fewer than two of those nodes hold. The node gains a location if two
-neighbors have current custody of it, or one has and three had, or a majority of k had, itself included.
 
 The invariant is that **a node with current custody stores or lists every saved key of the arc.**
 
 - It receives each new insert, as before.
 - It forgets a listed key only when all its holders have answered without it. So neither growth nor a cut unlists a key.
-- Its successor sees the key at two holders, or inherits it from two predecessors. One liar can neither hide nor invent it.
+- Its successor sees the key at two holders, or inherits it. One liar can neither hide nor invent it.
 - If all holders of an arc vanish at once, nobody can pass it on. The arc gives retry-later until they return, or a bulletin states the node count.
 
-A displaced node keeps its arcs in its extent until a majority of k has current custody and its copies are handed off. So its
-successors find it, and pull from it.
+After an outage nobody has current custody, and the former custodians vote. Their knowledge may be old: the network may have
+gone on without them, on nodes that are now absent. They cannot tell. The nodes just outside the replica set can, because they saw
+who was in it, so two of them can veto the vote.
 
-## Unreachable nodes
+Strict dynamic voting, in which each change of the replica set needs a majority of the previous one, would make the veto
+unnecessary. It was rejected because the loss of a fifth takes half of a replica set in about 2% of the ring, where names would
+then wait for a bulletin.
 
-A ring neighbor that this node cannot dial, and that two of its neighbors list, is alive. It stays on the roster, and counts as a silent
-member of the replica set. An insert needs a majority of the three closest live nodes of each color to be reachable, and a denial a majority of
-those of the allowed colors. So they meet.
+## What the random schedules found
+
+`RandomFaultTest` draws six faults from growth, joins on the cut-off side, wipes, the loss of a fifth, staged restarts, complete,
+partial and gradual partitions, and a cut of exactly the holders of the newest chunk. It writes and reads chunks and names on
+both sides, and at the end requires ordinary work to succeed. dd1113b failed 11 of the first 20 seeds. The first version of the rules
+failed 5 of 33 seeds. Each later rule below answers a failing seed, and most have a directed test in `DenialEvidenceTest`.
+
+| Failure | Rule |
+|---|---|
+| Former custodians returned during an outage, and all holders stayed away | The veto on orphaned arcs |
+| Nodes joined in the first seconds of a partition, and their rosters were all on their side | The sponsors' poll |
+| New members answered a poll in place of the silent voters | A poll needs most voters |
+| In a partial partition, a node never learned of replicas that it had not dialed | The survey takes every node that two neighbors list |
+| A partial partition became complete, and each side had a roster of its own nodes | Unreachable nodes join the roster, and count twice |
+| Replicas that an insert could not reach, or that lagged, outlived all its holders | Current custody ends in an orphaned arc |
+| Growth took an old replica set out of view, and the veto never ended | A node is absent only where it would still be near |
 
 ## Limits of the argument
 
-- It assumes one liar at most, and not together with the loss of all but one honest predecessor.
-- Interrupted custody is no proof. If all present holders of a key are cut off while seven former custodians return, those deny it.
+It is an argument, not a proof. These cases follow from reading, and only the first has been shown.
+
 - A network of only wiped and new nodes, with invites from before any bulletin, cannot be told from a new one.
+- It assumes one liar at most, and not together with the loss of all but one honest predecessor.
+- Rosters are samples. A partition that follows the ring's order, or a nearly even partial one that outlasts the size test's
+  memory and then becomes complete, may leave both sides with a quorum.
+- The veto takes the closest nodes for the replica set. Where those are full, the real holders are farther, and it may miss their absence.
+- A node learns that a new node is unreachable only after a survey, 11 s later.
 - A node count in a bulletin is the operator's statement that absent nodes are gone, and is trusted.
+- Nodes of 0.2.0 are trusted as that release trusted them.

@@ -3,6 +3,7 @@ package org.zinder.zircon.core.insert;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.link.Uplinks;
 import org.zinder.zircon.core.message.Answer;
@@ -89,18 +90,29 @@ public final class InsertAdmission {
         counters.increment(Counters.Event.COORDINATED_INSERTS);
         openInsertCount++;
         boolean settled = views.isSettled();
-        new InsertCoordinator(host.scheduler(), client, views.getView(), stampedChunk, (answer, hasSilentRecipient) -> {
-                    openInsertCount--;
-                    // The node may have been cut off meanwhile, and an unsettled view may lack the nodes that have
-                    // space.
-                    views.confirmQuorum(hasSilentRecipient, hasQuorum -> {
-                        boolean valid = hasQuorum
-                                && views.canAcknowledge(stampedChunk.getKey().getLocation())
-                                && (settled || !(answer instanceof Answer.NetworkFull));
-                        callback.accept(valid ? answer : FetchResult.RETRY_LATER);
-                    });
-                    startWaitingInserts();
-                })
+        NeighborView view = views.getView();
+        Predicate<NodeSet> hasMissedTwoColors = silentNodes -> views.hasMissedTwoColors(
+                view, silentNodes, stampedChunk.getKey().getLocation());
+        new InsertCoordinator(
+                        host.scheduler(),
+                        client,
+                        view,
+                        stampedChunk,
+                        hasMissedTwoColors,
+                        (answer, hasSilentRecipient) -> {
+                            openInsertCount--;
+                            // The node may have been cut off meanwhile, and an unsettled view may lack the nodes that
+                            // have
+                            // space.
+                            views.confirmQuorum(hasSilentRecipient, hasQuorum -> {
+                                boolean valid = hasQuorum
+                                        && views.canAcknowledge(
+                                                stampedChunk.getKey().getLocation())
+                                        && (settled || !(answer instanceof Answer.NetworkFull));
+                                callback.accept(valid ? answer : FetchResult.RETRY_LATER);
+                            });
+                            startWaitingInserts();
+                        })
                 .start();
     }
 }

@@ -1,9 +1,11 @@
 package org.zinder.zircon.core.insert;
 
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.StampedChunk;
@@ -26,6 +28,7 @@ final class InsertCoordinator {
     private final Scheduler scheduler;
     private final NeighborClient client;
     private final NeighborView view;
+    private final Predicate<NodeSet> hasMissedTwoColors;
     private final Placement placement;
     private final StorageQuery.Store query;
     private final Listener listener;
@@ -39,7 +42,7 @@ final class InsertCoordinator {
     private boolean finished;
 
     interface Listener {
-        /** {@code answer} is the {@link Answer.ReplicaCount} of the confirmed copies, or {@link Answer.NetworkFull}. */
+        /** {@code answer} is the {@link Answer.ReplicaCount} of the confirmed copies, or a refusal. */
         void onFinished(Answer answer, boolean hasSilentRecipient);
     }
 
@@ -48,7 +51,9 @@ final class InsertCoordinator {
             NeighborClient client,
             NeighborView view,
             StampedChunk stampedChunk,
+            Predicate<NodeSet> hasMissedTwoColors,
             Listener listener) {
+        this.hasMissedTwoColors = hasMissedTwoColors;
         this.scheduler = scheduler;
         this.client = client;
         this.view = view;
@@ -65,7 +70,7 @@ final class InsertCoordinator {
     }
 
     private void advance() {
-        if (view.isSufficient(confirmed) || isShortOfSpace()) {
+        if ((view.isSufficient(confirmed) && !hasMissedTwoColors.test(getSilentNodes())) || isShortOfSpace()) {
             finish();
             return;
         }
@@ -85,6 +90,10 @@ final class InsertCoordinator {
             long elapsedNanos = scheduler.getNanoTime() - startedAtNanos;
             alarm.runWithin(Math.min(Math.max(MIN_LAG_TIMEOUT_NANOS, elapsedNanos), DEADLINE_NANOS - elapsedNanos));
         }
+    }
+
+    private NodeSet getSilentNodes() {
+        return asked.without(confirmed).without(full);
     }
 
     private NodeSet selectRecipients() {
@@ -115,9 +124,11 @@ final class InsertCoordinator {
     private void finish() {
         finished = true;
         alarm.cancel();
+        Answer count =
+                hasMissedTwoColors.test(getSilentNodes()) ? FetchResult.RETRY_LATER : view.countReplicas(confirmed);
         listener.onFinished(
-                isShortOfSpace() ? new Answer.NetworkFull() : view.countReplicas(confirmed),
-                !asked.without(confirmed).without(full).isEmpty());
+                isShortOfSpace() ? new Answer.NetworkFull() : count,
+                !getSilentNodes().isEmpty());
     }
 
     /** An insert that cannot succeed stores no further copy, since that would only use up the last space. */

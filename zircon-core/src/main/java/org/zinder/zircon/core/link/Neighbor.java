@@ -20,6 +20,11 @@ public interface Neighbor {
     /** Whether the node missed an acknowledgement and has sent nothing since. */
     boolean isSuspected();
 
+    /** False for a node of 0.2.0, which has neither a roster nor custody. */
+    default boolean hasDenialEvidence() {
+        return true;
+    }
+
     /** Sends a message without a response. Returns false if it was dropped. */
     boolean send(Message message, TrafficClass trafficClass);
 

@@ -26,6 +26,7 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.TrafficSource;
+import org.zinder.zircon.core.wire.Hello;
 
 /** The node at the other end of one link: its last status, our open requests to it and our reasons to keep it. */
 public final class Peer implements Neighbor, Link.Listener {
@@ -372,6 +373,11 @@ public final class Peer implements Neighbor, Link.Listener {
 
     void setDuplicate(boolean isDuplicate) {
         duplicate = isDuplicate;
+    }
+
+    @Override
+    public boolean hasDenialEvidence() {
+        return (link.getNegotiatedProtocol().features() & Hello.DENIAL_EVIDENCE_FEATURE) != 0;
     }
 
     long getMinRoundTripNanos() {

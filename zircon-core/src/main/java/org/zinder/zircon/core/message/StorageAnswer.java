@@ -19,6 +19,8 @@ public sealed interface StorageAnswer extends Answer {
     /** The repair upload queue is full. */
     record Busy() implements StorageAnswer {}
 
+    record QuorumConfirmed() implements StorageAnswer {}
+
     /** The size and the limit of the sender's store. */
     record Space(long usedBytes, long capacityBytes) implements StorageAnswer {}
 
@@ -27,9 +29,15 @@ public sealed interface StorageAnswer extends Answer {
      *
      * @param currentArcs those of {@code heldArcs} in which its custody is uninterrupted
      * @param recentArcs those of {@code heldArcs} in which the network has not gone on without the sender
+     * @param orphanedArcs the requested arcs of which most of a recent replica set is not among the compared nodes
      * @param locations the saved keys in the requested arcs that fewer than two of the compared nodes hold
      */
-    record Custody(List<Arc> currentArcs, List<Arc> recentArcs, List<Arc> heldArcs, List<Long> locations)
+    record Custody(
+            List<Arc> currentArcs,
+            List<Arc> recentArcs,
+            List<Arc> heldArcs,
+            List<Arc> orphanedArcs,
+            List<Long> locations)
             implements StorageAnswer {
         public static final int MAX_LOCATION_COUNT = 3000;
     }

@@ -51,7 +51,7 @@ public sealed interface StorageQuery extends Query {
      * Asks for the receiver's custody. The answer is a {@link StorageAnswer.Custody}.
      *
      * @param arcs the arcs of which the sender needs custody
-     * @param comparedLocations the locations of the nodes whose keys the sender has just compared
+     * @param comparedLocations the locations of the sender, and of the nodes that it has just compared or has in quarantine
      */
     record GetCustody(List<Arc> arcs, List<Long> comparedLocations) implements StorageQuery {
         public static final int MAX_ARC_COUNT = 64;
@@ -60,4 +60,7 @@ public sealed interface StorageQuery extends Query {
 
     /** The answer is a {@link StorageAnswer.Space}. */
     record GetSpace() implements StorageQuery {}
+
+    /** Asks a sponsor to poll its roster now. The answer is {@link StorageAnswer.QuorumConfirmed} if it is still intact. */
+    record ConfirmQuorum() implements StorageQuery {}
 }

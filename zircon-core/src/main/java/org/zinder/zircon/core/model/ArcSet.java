@@ -3,8 +3,9 @@ package org.zinder.zircon.core.model;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 
 /** An immutable set of locations that consists of arcs. */
 public final class ArcSet {
@@ -35,16 +36,22 @@ public final class ArcSet {
 
     /** The locations that at least {@code minCount} of {@code sets} contain. */
     public static ArcSet findCoveredArcs(List<ArcSet> sets, int minCount) {
-        long[] breakpoints = LongStream.concat(
-                        LongStream.of(0), sets.stream().flatMapToLong(set -> Arrays.stream(set.boundaries)))
-                .toArray();
+        if (sets.size() < minCount) {
+            return EMPTY;
+        }
+        NavigableMap<Long, Integer> countChanges = new TreeMap<>();
+        for (ArcSet set : sets) {
+            countChanges.merge(Long.MIN_VALUE, set.wrapping ? 1 : 0, Integer::sum);
+            for (int index = 0; index < set.boundaries.length; index++) {
+                countChanges.merge(set.boundaries[index], set.wrapping == (index % 2 == 0) ? -1 : 1, Integer::sum);
+            }
+        }
+        int[] count = {0};
         return fromPredicate(
-                breakpoints,
-                location -> sets.stream()
-                                .filter(set -> set.contains(location))
-                                .limit(minCount)
-                                .count()
-                        == minCount);
+                countChanges.keySet().stream().mapToLong(Long::longValue).toArray(), location -> {
+                    count[0] += countChanges.getOrDefault(location, 0);
+                    return count[0] >= minCount;
+                });
     }
 
     /**

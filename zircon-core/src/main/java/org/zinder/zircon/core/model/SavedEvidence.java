@@ -25,7 +25,15 @@ public record SavedEvidence(Roster roster, Custody custody) {
             List<Arc> recentArcs,
             List<Long> missingLocations,
             Extent retainedExtent,
-            boolean adopting) {}
+            boolean adopting,
+            List<ViewSnapshot> recentViews) {}
+
+    /**
+     * The nodes that could receive the inserts in {@code arcs} at one time.
+     *
+     * @param locationsByColor for each color, the locations of its nodes in clockwise order
+     */
+    public record ViewSnapshot(List<Arc> arcs, List<List<Long>> locationsByColor) {}
 
     /** The evidence of a node that has saved none. With a {@code sizeHistory}, an earlier release has run it. */
     public static SavedEvidence createInitial(SizeHistory sizeHistory) {
@@ -33,6 +41,6 @@ public record SavedEvidence(Roster roster, Custody custody) {
         return new SavedEvidence(
                 new Roster(
                         upgraded ? RosterPhase.FOUNDING : RosterPhase.NEW, sizeHistory.epoch(), List.of(), List.of()),
-                new Custody(List.of(), List.of(), List.of(), Extent.NONE, upgraded));
+                new Custody(List.of(), List.of(), List.of(), Extent.NONE, upgraded, List.of()));
     }
 }

@@ -128,6 +128,11 @@ public final class ViewTracker {
         ring.confirmQuorum(hasSilentNode, callback);
     }
 
+    /** See {@link RingView#listUnreachableNodes}. */
+    public List<Member> listUnreachableNodes() {
+        return ring.listUnreachableNodes();
+    }
+
     /** The live nodes of {@code colors} that belong in the replica set of {@code location}, but have no link. */
     public int countUnreachableReplicas(long location, ColorSet colors) {
         List<Member> unreachable = ring.listUnreachableNodes();
@@ -144,6 +149,28 @@ public final class ViewTracker {
                 && Color.ALL.stream()
                         .allMatch(color ->
                                 2 * countUnreachableReplicas(location, ColorSet.of(color)) < limits.getQuota());
+    }
+
+    /**
+     * Whether an insert has missed most replicas of two colors, which may be alive and then confirm each other's denial.
+     * {@code silentNodes} refers to {@code insertView}.
+     */
+    public boolean hasMissedTwoColors(NeighborView insertView, NodeSet silentNodes, long location) {
+        List<Member> missing = ring.listPossiblyUnreachableNodes().stream()
+                .filter(member -> insertView.getNeighbors().stream()
+                        .noneMatch(neighbor -> neighbor.getMember().id().equals(member.id())))
+                .toList();
+        NodeSet silentReplicas =
+                silentNodes.intersect(insertView.getPlacement(location).getReplicaSet());
+        return Color.ALL.stream()
+                        .filter(color -> 2
+                                        * (insertView.countAmongClosest(missing, color, location)
+                                                + silentReplicas
+                                                        .intersect(insertView.getNodes(ColorSet.of(color)))
+                                                        .size())
+                                > limits.getQuota())
+                        .count()
+                > 1;
     }
 
     /** Keeps {@code extent} advertised, so that the nodes that have displaced this one there can find it. */

@@ -1,6 +1,8 @@
 package org.zinder.zircon.core.repair;
 
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -22,6 +24,7 @@ final class Custody {
 
     private final RepairContext context;
     private final MissingKeys missingKeys = new MissingKeys();
+    private final ViewHistory viewHistory;
 
     /** The arcs that this node has received, and whose successors are not yet known to have them. */
     private ArcSet heldArcs;
@@ -43,6 +46,7 @@ final class Custody {
         this.recentArcs = ArcSet.of(saved.recentArcs());
         missingKeys.addLocations(saved.missingLocations());
         this.adopting = saved.adopting();
+        this.viewHistory = new ViewHistory(context, saved.recentViews());
     }
 
     ArcSet getHeldArcs() {
@@ -57,6 +61,10 @@ final class Custody {
         return missingKeys;
     }
 
+    ViewHistory getViewHistory() {
+        return viewHistory;
+    }
+
     ArcSet getRecentArcs() {
         return context.views().getAbsenceCount() == absenceCount ? recentArcs : ArcSet.EMPTY;
     }
@@ -68,7 +76,8 @@ final class Custody {
                 getRecentArcs().without(missing.omittedArcs()).listArcs(),
                 missing.locations(),
                 retainedExtent,
-                adopting);
+                adopting,
+                viewHistory.listSnapshots());
     }
 
     /** A network that has no roster yet has never had the nodes to save a chunk, so it needs no custody. */
@@ -88,7 +97,10 @@ final class Custody {
         if (founding && !wasFounding) {
             adopting = true;
             missingKeys.retainArcs(ArcSet.EMPTY);
+            viewHistory.removeAllViews();
         }
+        viewHistory.update();
+        currentArcs = currentArcs.without(viewHistory.findExposedOrphanedArcs(viewHistory.getViewLocations()));
         if (founding && context.views().isAuthoritative()) {
             heldArcs = replicaArcs;
             recentArcs = replicaArcs;
@@ -120,18 +132,35 @@ final class Custody {
 
     /** An arc whose keys do not fit into the answer is left out of it, and the sender asks again. */
     StorageAnswer.Custody answerQuery(StorageQuery.GetCustody query, ListedKeys listedKeys) {
-        Set<Long> comparedLocations = Set.copyOf(query.comparedLocations());
+        Set<Long> comparedLocations = addOwnLocation(query.comparedLocations());
         ArcSet arcs = ArcSet.of(query.arcs()).intersect(heldArcs);
         LongStream unseen = listedKeys.streamSavedLocations(
                 arcs,
-                holders -> holders.stream().filter(comparedLocations::contains).count() < 2);
+                holders -> !comparedLocations.containsAll(holders)
+                        && holders.stream().filter(comparedLocations::contains).count() < 2);
         LocationList list = LocationList.truncate(
                 LongStream.concat(missingKeys.streamLocations(arcs), unseen), StorageAnswer.Custody.MAX_LOCATION_COUNT);
         return new StorageAnswer.Custody(
-                listFirstArcs(getCurrentArcs().without(list.omittedArcs())),
+                listFirstArcs(getCurrentArcs()
+                        .without(list.omittedArcs())
+                        .without(viewHistory
+                                .findExposedOrphanedArcs(comparedLocations)
+                                .intersect(arcs))),
                 listFirstArcs(getRecentArcs().without(list.omittedArcs())),
                 listFirstArcs(heldArcs.without(list.omittedArcs())),
+                listFirstArcs(findOrphanedArcs(comparedLocations).intersect(ArcSet.of(query.arcs()))),
                 list.locations());
+    }
+
+    /** The arcs of which most of a recent replica set is neither this node nor among {@code comparedLocations}. */
+    ArcSet findOrphanedArcs(Collection<Long> comparedLocations) {
+        return viewHistory.findOrphanedArcs(addOwnLocation(comparedLocations));
+    }
+
+    private Set<Long> addOwnLocation(Collection<Long> locations) {
+        Set<Long> all = new HashSet<>(locations);
+        all.add(context.getView().getSelf().getLocation());
+        return all;
     }
 
     /** The lowest of some locations, and an arc that contains the others. */

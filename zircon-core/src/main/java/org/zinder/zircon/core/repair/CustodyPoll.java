@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
@@ -25,7 +24,7 @@ final class CustodyPoll {
     private final Map<Integer, StorageAnswer.Custody> answersByIndex = new LinkedHashMap<>();
     private int openQueryCount;
 
-    /** {@code surplusArcs} are the held arcs outside the node's replica arcs. */
+    /** {@code surplusArcs} are the held and the orphaned arcs outside the node's replica arcs. */
     CustodyPoll(RepairContext context, Reconciliation reconciliation, ArcSet requestedArcs, ArcSet surplusArcs) {
         this.context = context;
         this.reconciliation = reconciliation;
@@ -39,7 +38,7 @@ final class CustodyPoll {
         NodeSet successors = view.getOtherNodes()
                 .filter(index -> surplusArcs.overlaps(view.getNode(index).arc()));
         NodeSet asked = (requestedArcs.isEmpty() ? successors : successors.with(reconciliation.getComparedNodes()))
-                .without(view.selectNodes(Neighbor::isSuspected));
+                .without(view.selectNodes(neighbor -> neighbor.isSuspected() || !neighbor.hasDenialEvidence()));
         if (asked.isEmpty()) {
             completion.run();
             return;
@@ -80,11 +79,27 @@ final class CustodyPoll {
                 }
             }
         });
+        // A node of 0.2.0 denies on its own authority, so a reconciliation with it is the best evidence that there is.
+        reconciliation
+                .getComparedNodes()
+                .intersect(view.selectNodes(neighbor -> !neighbor.hasDenialEvidence()))
+                .forEach(index -> {
+                    heldVotes.add(ArcSet.of(view.getNode(index).arc()));
+                    recentVotes.add(heldVotes.getLast());
+                });
         votes.addAll(heldVotes);
         return ArcSet.findCoveredArcs(votes, majority)
                 .intersect(ArcSet.findCoveredArcs(recentVotes, 2))
                 .union(ArcSet.findCoveredArcs(heldVotes, view.getReplicaCount() - 1))
-                .intersect(ArcSet.of(requestedArcs));
+                .intersect(ArcSet.of(requestedArcs))
+                .without(findVetoedArcs(own));
+    }
+
+    /** Former custodians cannot vouch for an arc if two nodes have seen a replica set there that is now mostly absent. */
+    private ArcSet findVetoedArcs(Custody own) {
+        List<ArcSet> vetoes = new ArrayList<>(List.of(own.findOrphanedArcs(reconciliation.listComparedLocations())));
+        answersByIndex.values().forEach(answer -> vetoes.add(ArcSet.of(answer.orphanedArcs())));
+        return ArcSet.findCoveredArcs(vetoes, 2).without(ArcSet.findCoveredArcs(listCurrentArcs(), 1));
     }
 
     /** The surplus locations whose successors would still be a majority after a few crashes. */

@@ -41,6 +41,7 @@ final class Reconciliation {
 
     private final RepairContext context;
     private final NeighborView view;
+    private final NodeSet excludedNodes;
     private final Consumer<Reconciliation> callback;
     private final ListedKeys previousKeys;
     private final RepairPlan plan;
@@ -54,6 +55,7 @@ final class Reconciliation {
     Reconciliation(
             RepairContext context, NodeSet excludedNodes, ListedKeys previousKeys, Consumer<Reconciliation> callback) {
         this.previousKeys = previousKeys;
+        this.excludedNodes = excludedNodes;
         this.context = context;
         this.view = context.getView();
         this.callback = callback;
@@ -113,8 +115,9 @@ final class Reconciliation {
         return askedNodes.without(failedNodes).without(exhaustedNodes);
     }
 
+    /** The compared nodes, this one, and those that it ignores because they have not delivered what they listed. */
     List<Long> listComparedLocations() {
-        return view.listLocations(getComparedNodes());
+        return view.listLocations(getComparedNodes().with(excludedNodes).with(NeighborView.SELF_INDEX));
     }
 
     void runNextStep() {

@@ -38,6 +38,7 @@ public final class Repair {
     private NeighborView observedView;
     private boolean observedAuthoritative;
     private boolean observedIntact;
+    private int observedUnreachableCount;
     private RosterPhase observedPhase = RosterPhase.NEW;
     private long observedFaultCount;
     private SavedEvidence.Custody savedCustody;
@@ -144,9 +145,11 @@ public final class Repair {
             scheduler.onViewChanged(previous, view);
         }
         if (view != previous
+                || context.views().listUnreachableNodes().size() != observedUnreachableCount
                 || context.views().isIntact() != observedIntact
                 || context.views().getRosterPhase() != observedPhase) {
             observedIntact = context.views().isIntact();
+            observedUnreachableCount = context.views().listUnreachableNodes().size();
             observedPhase = context.views().getRosterPhase();
             updateCustody();
         }
@@ -180,7 +183,9 @@ public final class Repair {
         ArcSet requestedArcs =
                 reconciliation.isConclusive() ? sync.getPendingArcs().without(custody.getDeniableArcs()) : ArcSet.EMPTY;
         ArcSet surplusArcs = context.views().isAuthoritative()
-                ? custody.getHeldArcs().without(context.getView().getReplicaArcs())
+                ? custody.getHeldArcs()
+                        .union(custody.getViewHistory().findOrphanedArcs())
+                        .without(context.getView().getReplicaArcs())
                 : ArcSet.EMPTY;
         CustodyPoll poll = new CustodyPoll(context, reconciliation, requestedArcs, surplusArcs);
         poll.start(() -> onReconciled(reconciliation, poll));
@@ -192,9 +197,14 @@ public final class Repair {
         sync.onReconciled(reconciliation);
         custody.getMissingKeys().addLocations(poll.listInheritedLocations());
         custody.addArcs(grantedArcs);
+        custody.getViewHistory().removeArcs(grantedArcs);
         custody.removeArcs(poll.getSucceededArcs().without(context.getView().getReplicaArcs()));
         custody.update(sync.getSyncedArcs());
         custody.trimMissingKeys();
+        custody.getViewHistory()
+                .removeArcs(poll.getSucceededArcs()
+                        .union(custody.getCurrentArcs()
+                                .intersect(custody.getViewHistory().findOrphanedArcs())));
         updateCustody();
         return !grantedArcs.isEmpty();
     }

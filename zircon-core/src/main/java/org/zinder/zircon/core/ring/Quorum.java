@@ -3,13 +3,13 @@ package org.zinder.zircon.core.ring;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.link.Dialer;
@@ -17,6 +17,7 @@ import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.QuorumNotice;
+import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.RosterPhase;
@@ -38,6 +39,8 @@ final class Quorum {
     /** One liar is not enough. */
     private static final int SPONSOR_COUNT = 2;
 
+    private static final int MAX_POLLED_SPONSOR_COUNT = 4;
+
     /**
      * A peer that has just changed sides claims the quorum until its links time out. So a node that was cut off for this
      * long believes its sponsors only after as long again.
@@ -56,10 +59,11 @@ final class Quorum {
     private final Dialer dialer;
     private final int replicaCount;
     private final BooleanSupplier passesSizeTest;
-    private final Predicate<NodeId> isAlive;
+    private final UnreachableNodes unreachableNodes;
     private final Runnable changeListener;
     private final Roster roster;
     private final RosterPoll poll;
+    private final RosterPoll sponsorPoll;
     private final Alarm updateAlarm;
     private final Alarm tickAlarm;
     private final Alarm probeAlarm;
@@ -84,7 +88,7 @@ final class Quorum {
     /** The peers that already had the quorum when they linked to this node, since it was last intact. */
     private final Set<NodeId> continuingIds = new HashSet<>(0);
 
-    /** {@code isAlive} accepts the nodes that others reach, and {@code changeListener} runs after a change of a getter. */
+    /** {@code changeListener} runs after a change of a getter. */
     Quorum(
             Host host,
             PeerTable peers,
@@ -92,17 +96,19 @@ final class Quorum {
             int replicaCount,
             SavedEvidence.Roster saved,
             BooleanSupplier passesSizeTest,
-            Predicate<NodeId> isAlive,
+            UnreachableNodes unreachableNodes,
             Runnable changeListener) {
         this.host = host;
         this.peers = peers;
         this.dialer = dialer;
         this.replicaCount = replicaCount;
         this.passesSizeTest = passesSizeTest;
-        this.isAlive = isAlive;
+        this.unreachableNodes = unreachableNodes;
         this.changeListener = changeListener;
         this.roster = new Roster(peers, saved);
-        this.poll = new RosterPoll(roster);
+        this.poll = new RosterPoll(roster::listLinkedPeers, this::isSufficientPoll, new StorageQuery.GetSpace());
+        this.sponsorPoll = new RosterPoll(
+                this::listSponsors, answered -> answered.size() >= SPONSOR_COUNT, new StorageQuery.ConfirmQuorum());
         this.phase = saved.phase();
         this.epoch = saved.epoch();
         this.notice = new QuorumNotice(phase, epoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
@@ -191,8 +197,35 @@ final class Quorum {
         return absenceCount;
     }
 
+    /** A node that has joined since a partition began has its whole roster on its side, so its sponsors poll theirs. */
     void confirmQuorum(boolean hasSilentNode, Consumer<Boolean> callback) {
-        poll.confirmQuorum(hasSilentNode, callback);
+        poll.confirmQuorum(hasSilentNode, confirmed -> {
+            if (confirmed && dependsOnSponsors()) {
+                sponsorPoll.confirmQuorum(hasSilentNode, callback);
+            } else {
+                callback.accept(confirmed);
+            }
+        });
+    }
+
+    /** New members cannot answer for silent voters. */
+    private boolean isSufficientPoll(Set<Peer> answered) {
+        return answered.size() >= roster.getMinLinkCount() && (!hasQuorum || roster.isMajorityOfVoters(answered));
+    }
+
+    private boolean dependsOnSponsors() {
+        return sponsored && !hasQuorum && notice.hasHistory();
+    }
+
+    /** They are all nearer to the quorum than this node, so a poll forms no cycle. */
+    private List<Peer> listSponsors() {
+        return peers.getPeers().stream()
+                .filter(peer -> peer.isOnRing()
+                        && peer.getQuorumNotice() instanceof QuorumNotice received
+                        && received.sponsorDistance() < notice.sponsorDistance())
+                .sorted(Comparator.comparing(Peer::isSuspected).thenComparingLong(Peer::getRoundTripNanos))
+                .limit(MAX_POLLED_SPONSOR_COUNT)
+                .toList();
     }
 
     void onReachabilityChanged() {
@@ -200,7 +233,8 @@ final class Quorum {
     }
 
     void onSizeChanged() {
-        if (passesSizeTest.getAsBoolean() != observedSizeTest) {
+        if (passesSizeTest.getAsBoolean() != observedSizeTest
+                || (isIntact() && !roster.hasUnreachableMembers(unreachableNodes.listContacts()))) {
             updateAlarm.runWithin(0);
         }
     }
@@ -212,6 +246,7 @@ final class Quorum {
             return;
         }
         boolean wasIntact = isIntact();
+        boolean dependedOnSponsors = dependsOnSponsors();
         int previousRevision = revision;
         observedSizeTest = passesSizeTest.getAsBoolean();
         List<QuorumNotice> received = peers.getPeers().stream()
@@ -234,6 +269,9 @@ final class Quorum {
                 ? new QuorumNotice(phase, epoch, level, ownDistance)
                 : new QuorumNotice(phase, epoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
         notice = current;
+        if (dependsOnSponsors() && !dependedOnSponsors) {
+            sponsorPoll.onMemberLost();
+        }
         peers.getPeers().forEach(peer -> peer.sendQuorumNoticeIfChanged(current));
         maintainRoster();
         if (isIntact() != wasIntact || revision != previousRevision) {
@@ -290,6 +328,7 @@ final class Quorum {
             dialing = false;
             dialBackoff.reset();
             roster.addRoutingPeers();
+            roster.addUnreachableMembers(unreachableNodes.listContacts());
             if (phase != RosterPhase.ESTABLISHED || !roster.isStable()) {
                 tickAlarm.runWithin(TICK_INTERVAL);
             }
@@ -309,7 +348,7 @@ final class Quorum {
         if (phase == RosterPhase.NEW || !peers.isOnRing() || !isIntact()) {
             return;
         }
-        roster.advanceTick(isAlive);
+        roster.advanceTick(unreachableNodes::contains);
         if (phase != RosterPhase.ESTABLISHED && ++intactTickCount >= Roster.CHANGE_TICK_COUNT) {
             setPhase(RosterPhase.ESTABLISHED);
             update();

@@ -71,7 +71,7 @@ public final class Ring implements RingView {
                 replicaCount,
                 savedState.evidence().roster(),
                 networkSize::isIntact,
-                ringLinks.getUnreachableNodes()::contains,
+                ringLinks.getUnreachableNodes(),
                 this::notifyChanged);
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
         this.bootstrap =
@@ -241,6 +241,11 @@ public final class Ring implements RingView {
     @Override
     public List<Member> listUnreachableNodes() {
         return ringLinks.getUnreachableNodes().listMembers();
+    }
+
+    @Override
+    public List<Member> listPossiblyUnreachableNodes() {
+        return ringLinks.getUnreachableNodes().listPossibleMembers();
     }
 
     private void rememberVerified(Contact contact) {

@@ -91,7 +91,7 @@ final class RingLinks {
         this.dialer = dialer;
         this.changeListener = changeListener;
         this.lossListener = lossListener;
-        this.unreachableNodes = new UnreachableNodes(host.scheduler(), peers, this::getNeighbors);
+        this.unreachableNodes = new UnreachableNodes(host.scheduler(), peers, this::getNeighbors, changeListener);
         this.location = peers.getSelf().getLocation();
         this.throttle = OverloadThrottle.createForNeighborDials(host);
         this.dialAlarm = new Alarm(host.scheduler(), this::startQueuedDials);
@@ -133,7 +133,7 @@ final class RingLinks {
         if (neighbor && !peer.isOnRing()) {
             selectNeighbors();
             lossListener.accept(peer.getContact());
-            unreachableNodes.onNeighborMissing(peer.getMember().id());
+            unreachableNodes.onNeighborMissing(peer.getMember());
             queryNodeBeyond(peer.getMember());
             changeListener.run();
         } else if (!neighbor
@@ -255,7 +255,7 @@ final class RingLinks {
     }
 
     private void onDialFailed(Contact contact, boolean failedBefore) {
-        unreachableNodes.onNeighborMissing(contact.id());
+        unreachableNodes.onNeighborMissing(toMember(contact));
         unreachableIds.addLast(contact.id());
         if (unreachableIds.size() > MAX_UNREACHABLE_COUNT) {
             unreachableIds.removeFirst();

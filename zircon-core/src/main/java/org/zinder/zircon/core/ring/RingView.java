@@ -39,4 +39,7 @@ public interface RingView {
 
     /** The nodes that should be ring neighbors, and that others reach but this node does not. */
     List<Member> listUnreachableNodes();
+
+    /** As {@link #listUnreachableNodes}, and the neighbors that have gone missing too recently to tell. */
+    List<Member> listPossiblyUnreachableNodes();
 }

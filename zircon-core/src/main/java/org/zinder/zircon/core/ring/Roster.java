@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.link.Peer;
@@ -41,6 +42,9 @@ final class Roster {
         @Nullable
         Peer heldPeer;
 
+        /** Whether others have reached the member since this node last had its link. */
+        boolean unreachable;
+
         int presentTickCount;
         int absentTickCount;
 
@@ -57,10 +61,15 @@ final class Roster {
             return heldPeer != null && heldPeer.isRoutable();
         }
 
+        /** A node of 0.2.0 votes by its link alone. Otherwise the first upgraded nodes would depend on each other. */
         int getLevel() {
-            return heldPeer != null && heldPeer.isOnRing() && heldPeer.getQuorumNotice() instanceof QuorumNotice notice
-                    ? notice.level()
-                    : 0;
+            if (heldPeer == null || !heldPeer.isOnRing()) {
+                return 0;
+            }
+            if (!heldPeer.hasDenialEvidence()) {
+                return QuorumNotice.QUORUM_LEVEL;
+            }
+            return heldPeer.getQuorumNotice() instanceof QuorumNotice notice ? notice.level() : 0;
         }
 
         void holdPeer(@Nullable Peer peer) {
@@ -71,6 +80,7 @@ final class Roster {
             if (peer != null) {
                 peer.addSpareHolds(1);
                 contact = peer.getContact();
+                unreachable = false;
             }
         }
     }
@@ -122,13 +132,36 @@ final class Roster {
         }
     }
 
+    /** Without them, both sides of a partial partition would keep their quorums when it becomes complete. */
+    void addUnreachableMembers(List<Contact> contacts) {
+        for (Contact contact : contacts) {
+            if (entries.size() < MAX_MEMBER_COUNT
+                    && entries.putIfAbsent(contact.id(), new Entry(contact, false)) == null) {
+                changed = true;
+            }
+            if (entries.get(contact.id()) instanceof Entry entry) {
+                entry.unreachable = true;
+            }
+        }
+    }
+
+    boolean hasUnreachableMembers(List<Contact> contacts) {
+        return contacts.stream()
+                .allMatch(contact -> entries.get(contact.id()) instanceof Entry entry && entry.unreachable);
+    }
+
     boolean isEmpty() {
         return entries.isEmpty();
     }
 
-    /** With this node, that many linked members exceed {@link #MIN_LINKED_SHARE}. */
+    /**
+     * With this node, that many linked members exceed {@link #MIN_LINKED_SHARE}. An unreachable member counts twice, since
+     * the node learns of such nodes only among its ring neighbors, and links to reachable ones in their place.
+     */
     int getMinLinkCount() {
-        return (int) (MIN_LINKED_SHARE * (entries.size() + 1));
+        long unreachableCount =
+                entries.values().stream().filter(entry -> entry.unreachable).count();
+        return (int) (MIN_LINKED_SHARE * (entries.size() + unreachableCount + 1));
     }
 
     List<Peer> listLinkedPeers() {
@@ -136,6 +169,18 @@ final class Roster {
                 .filter(Entry::isLinked)
                 .map(entry -> Objects.requireNonNull(entry.heldPeer))
                 .toList();
+    }
+
+    /** This node counts as a voter that is among {@code linkedPeers}. */
+    boolean isMajorityOfVoters(Set<Peer> linkedPeers) {
+        List<Entry> voters =
+                entries.values().stream().filter(entry -> entry.voter).toList();
+        return 2
+                        * (voters.stream()
+                                        .filter(entry -> linkedPeers.contains(entry.heldPeer))
+                                        .count()
+                                + 1)
+                > voters.size() + 1;
     }
 
     boolean hasEnoughLinks() {

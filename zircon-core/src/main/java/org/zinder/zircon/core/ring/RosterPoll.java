@@ -2,28 +2,37 @@ package org.zinder.zircon.core.ring;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageQuery;
 
-/** Proves that enough of the roster answers now. Its links stay open for seconds after a partition has begun. */
+/** Proves that enough of the roster, or of the sponsors, answer now. Their links stay open for seconds after a partition has begun. */
 final class RosterPoll {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** Further callers get a failure at once. */
     private static final int MAX_WAITING_COUNT = 1024;
 
-    private final Roster roster;
+    private final Supplier<List<Peer>> memberSupplier;
+    private final Predicate<Set<Peer>> isSufficient;
+    private final StorageQuery query;
     private final List<Consumer<Boolean>> waitingCallbacks = new ArrayList<>(0);
     private int lossCount;
     private int confirmedLossCount;
     private boolean running;
 
-    RosterPoll(Roster roster) {
-        this.roster = roster;
+    /** Any {@link StorageAnswer} to {@code query} counts, which a timeout or a refusal is not. */
+    RosterPoll(Supplier<List<Peer>> memberSupplier, Predicate<Set<Peer>> isSufficient, StorageQuery query) {
+        this.memberSupplier = memberSupplier;
+        this.isSufficient = isSufficient;
+        this.query = query;
     }
 
     void onMemberLost() {
@@ -51,28 +60,30 @@ final class RosterPoll {
 
     private final class Round {
         private final List<Consumer<Boolean>> callbacks = List.copyOf(waitingCallbacks);
-        private final List<Peer> members = roster.listLinkedPeers();
+        private final List<Peer> members = memberSupplier.get();
         private final int initialLossCount = lossCount;
-        private int missingAnswerCount = roster.getMinLinkCount();
-        private int openQueryCount = members.size();
+        private final Set<Peer> answeredMembers = new HashSet<>();
+        private final Set<Peer> unfailedMembers = new HashSet<>(members);
         private boolean finished;
 
         void start() {
             waitingCallbacks.clear();
             finishIfDecided();
             for (Peer member : finished ? List.<Peer>of() : members) {
-                // This is the cheapest query whose answer differs from that of a timeout.
-                member.request(new StorageQuery.GetSpace(), TrafficClass.CONTROL, TIMEOUT, answer -> {
-                    openQueryCount--;
-                    missingAnswerCount -= answer instanceof StorageAnswer.Space ? 1 : 0;
+                member.request(query, TrafficClass.CONTROL, TIMEOUT, answer -> {
+                    if (answer instanceof StorageAnswer) {
+                        answeredMembers.add(member);
+                    } else {
+                        unfailedMembers.remove(member);
+                    }
                     finishIfDecided();
                 });
             }
         }
 
         private void finishIfDecided() {
-            boolean confirmed = missingAnswerCount <= 0;
-            if (finished || (!confirmed && openQueryCount >= missingAnswerCount)) {
+            boolean confirmed = !finished && isSufficient.test(answeredMembers);
+            if (finished || (!confirmed && isSufficient.test(unfailedMembers))) {
                 return;
             }
             finished = true;

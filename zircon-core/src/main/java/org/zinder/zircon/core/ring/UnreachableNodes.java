@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Query;
+import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
@@ -34,27 +36,48 @@ final class UnreachableNodes {
     private final PeerTable peers;
     private final Supplier<List<Peer>> ringNeighbors;
     private final Alarm surveyAlarm;
-    private final Set<NodeId> suspectedIds = new HashSet<>(0);
-    private List<Member> members = List.of();
+    private final Runnable changeListener;
 
-    UnreachableNodes(Scheduler scheduler, PeerTable peers, Supplier<List<Peer>> ringNeighbors) {
+    /** The missing neighbors of which no survey has shown yet whether they are alive. */
+    private final Map<NodeId, Member> suspectsById = new LinkedHashMap<>(0);
+
+    private Map<Member, Contact> contactsByMember = Map.of();
+
+    UnreachableNodes(
+            Scheduler scheduler, PeerTable peers, Supplier<List<Peer>> ringNeighbors, Runnable changeListener) {
+        this.changeListener = changeListener;
         this.peers = peers;
         this.ringNeighbors = ringNeighbors;
         this.surveyAlarm = new Alarm(scheduler, () -> new Survey().start());
     }
 
     List<Member> listMembers() {
-        return members.stream().filter(member -> !isLinked(member.id())).toList();
+        return contactsByMember.keySet().stream()
+                .filter(member -> !isLinked(member.id()))
+                .toList();
+    }
+
+    List<Contact> listContacts() {
+        return listMembers().stream().map(contactsByMember::get).toList();
+    }
+
+    /** The unreachable nodes, and the missing ones that may be. */
+    List<Member> listPossibleMembers() {
+        return Stream.concat(
+                        listMembers().stream(),
+                        suspectsById.values().stream()
+                                .filter(member -> !isLinked(member.id()) && !contains(member.id())))
+                .toList();
     }
 
     boolean contains(NodeId id) {
-        return members.stream().anyMatch(member -> member.id().equals(id)) && !isLinked(id);
+        return contactsByMember.keySet().stream().anyMatch(member -> member.id().equals(id)) && !isLinked(id);
     }
 
     /** The link to a ring neighbor has closed, or a dial to one has failed. */
-    void onNeighborMissing(NodeId id) {
-        if (!contains(id)) {
-            suspectedIds.add(id);
+    void onNeighborMissing(Member member) {
+        if (!contains(member.id())) {
+            suspectsById.put(member.id(), member);
             surveyAlarm.runWithin(SURVEY_DELAY);
         }
     }
@@ -63,29 +86,36 @@ final class UnreachableNodes {
         return peers.findPeer(id) instanceof Peer peer && peer.isOnRing();
     }
 
-    /** Asks every ring neighbor for its own. */
+    /** Asks every ring neighbor for its own. Those that reach both sides of a partition also list nodes never dialed. */
     private final class Survey {
         private final List<Peer> neighbors = ringNeighbors.get();
-        private final Set<NodeId> surveyedIds = new HashSet<>(suspectedIds);
-        private final Map<Member, Integer> listingCounts = new LinkedHashMap<>();
+        private final Set<NodeId> surveyedIds = new HashSet<>(suspectsById.keySet());
+        private final Map<Member, List<Contact>> listingsByMember = new LinkedHashMap<>();
         private int openQueryCount;
 
         void start() {
-            suspectedIds.clear();
-            members.forEach(member -> surveyedIds.add(member.id()));
-            surveyedIds.removeIf(UnreachableNodes.this::isLinked);
-            if (surveyedIds.isEmpty() || neighbors.isEmpty()) {
-                members = List.of();
+
+            contactsByMember.keySet().forEach(member -> surveyedIds.add(member.id()));
+            if (surveyedIds.stream().allMatch(UnreachableNodes.this::isLinked) || neighbors.isEmpty()) {
+                suspectsById.clear();
+                contactsByMember = Map.of();
                 return;
             }
             openQueryCount = neighbors.size();
             for (Peer neighbor : neighbors) {
                 neighbor.request(new Query.ListNeighbors(), TrafficClass.CONTROL, QUERY_TIMEOUT, answer -> {
+                    Set<Member> listedMembers = new HashSet<>();
                     Router.getContacts(answer).stream()
-                            .filter(contact -> surveyedIds.contains(contact.id()))
-                            .map(contact -> new Member(contact.id(), Role.VOLUNTEER, contact.color()))
-                            .distinct()
-                            .forEach(member -> listingCounts.merge(member, 1, Integer::sum));
+                            .filter(contact ->
+                                    !contact.id().equals(peers.getSelf().id()) && !isLinked(contact.id()))
+                            .forEach(contact -> {
+                                Member member = new Member(contact.id(), Role.VOLUNTEER, contact.color());
+                                if (listedMembers.add(member)) {
+                                    listingsByMember
+                                            .computeIfAbsent(member, _ -> new ArrayList<>())
+                                            .add(contact);
+                                }
+                            });
                     if (--openQueryCount == 0) {
                         finish();
                     }
@@ -94,18 +124,23 @@ final class UnreachableNodes {
         }
 
         private void finish() {
-            List<Member> listed = new ArrayList<>();
-            listingCounts.forEach((member, listingCount) -> {
-                if (listingCount > 1
+            Map<Member, Contact> listed = new LinkedHashMap<>();
+            listingsByMember.forEach((member, listings) -> {
+                if (listings.size() > 1
                         && RingSlots.isAmongNearest(peers.getSelf().getLocation(), ringNeighbors.get(), member)) {
-                    listed.add(member);
+                    listed.put(member, listings.getFirst());
                 }
             });
+            boolean grown = !contactsByMember.keySet().containsAll(listed.keySet());
             // A node that went missing just before the survey may have crashed, and is soon no longer listed.
             if (!listed.isEmpty()) {
-                surveyAlarm.runWithin(members.containsAll(listed) ? SURVEY_INTERVAL : SURVEY_DELAY);
+                surveyAlarm.runWithin(grown ? SURVEY_DELAY : SURVEY_INTERVAL);
             }
-            members = listed;
+            contactsByMember = listed;
+            suspectsById.keySet().removeAll(surveyedIds);
+            if (grown) {
+                changeListener.run();
+            }
         }
     }
 }

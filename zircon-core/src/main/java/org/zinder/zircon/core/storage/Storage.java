@@ -19,6 +19,7 @@ import org.zinder.zircon.core.link.Responder;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
@@ -223,6 +224,13 @@ public final class Storage {
             case StorageQuery.Store(StampedChunk stampedChunk) ->
                 handler.storeChunk(stampedChunk, local, callback.andThen(_ -> space.refreshIfOutdated()));
             case StorageQuery.GetSpace() -> callback.accept(space.getLocalSpace());
+            case StorageQuery.ConfirmQuorum() ->
+                views.confirmQuorum(
+                        true,
+                        hasQuorum -> callback.accept(
+                                hasQuorum && views.isIntact()
+                                        ? new StorageAnswer.QuorumConfirmed()
+                                        : FetchResult.RETRY_LATER));
             case StorageQuery.ProvePossession(ChunkKey key) -> handler.provePossession(key, callback);
             case StorageQuery.Probe(ChunkKey key) -> handler.probeKey(key, callback);
             case StorageQuery.Verify(ChunkKey key) -> handler.verifyCopy(key, callback);

@@ -27,6 +27,7 @@ final class StorageCodec {
     private static final int GET_SPACE = 8;
     private static final int PROVE_POSSESSION = 12;
     private static final int GET_CUSTODY = 13;
+    private static final int CONFIRM_QUORUM = 14;
 
     private static final int STORED = 1;
     private static final int COPY = 2;
@@ -36,6 +37,7 @@ final class StorageCodec {
     private static final int SPACE = 6;
     private static final int POSSESSION_PROOF = 12;
     private static final int CUSTODY = 13;
+    private static final int QUORUM_CONFIRMED = 14;
 
     private static final int RANGE = 1;
     private static final int CHUNKS_LOST = 2;
@@ -62,6 +64,7 @@ final class StorageCodec {
                         .writeList(arcs, StorageCodec::writeArc)
                         .writeList(comparedLocations, WireWriter::writeLong);
             case StorageQuery.GetSpace() -> writer.writeByte(GET_SPACE);
+            case StorageQuery.ConfirmQuorum() -> writer.writeByte(CONFIRM_QUORUM);
             case StorageQuery.ListNodes(Arc arc) -> writeArc(writer.writeByte(LIST_NODES), arc);
         };
     }
@@ -82,6 +85,7 @@ final class StorageCodec {
                         readArcs(reader),
                         reader.readList(StorageQuery.GetCustody.MAX_LOCATION_COUNT, WireReader::readLong));
             case GET_SPACE -> new StorageQuery.GetSpace();
+            case CONFIRM_QUORUM -> new StorageQuery.ConfirmQuorum();
             case LIST_NODES -> new StorageQuery.ListNodes(readArc(reader));
             default -> throw WireReader.createTagError("storage query", tag);
         };
@@ -98,13 +102,16 @@ final class StorageCodec {
                     List<Arc> currentArcs,
                     List<Arc> recentArcs,
                     List<Arc> heldArcs,
+                    List<Arc> orphanedArcs,
                     List<Long> locations) ->
                 writer.writeByte(CUSTODY)
                         .writeList(currentArcs, StorageCodec::writeArc)
                         .writeList(recentArcs, StorageCodec::writeArc)
                         .writeList(heldArcs, StorageCodec::writeArc)
+                        .writeList(orphanedArcs, StorageCodec::writeArc)
                         .writeList(locations, WireWriter::writeLong);
             case StorageAnswer.Busy() -> writer.writeByte(BUSY);
+            case StorageAnswer.QuorumConfirmed() -> writer.writeByte(QUORUM_CONFIRMED);
             case StorageAnswer.Space(long usedBytes, long capacityBytes) ->
                 writer.writeByte(SPACE).writeLong(usedBytes).writeLong(capacityBytes);
             case KeyState state -> writer.writeByte(KEY_STATE).writeEnum(state);
@@ -126,8 +133,10 @@ final class StorageCodec {
                         readArcs(reader),
                         readArcs(reader),
                         readArcs(reader),
+                        readArcs(reader),
                         reader.readList(StorageAnswer.Custody.MAX_LOCATION_COUNT, WireReader::readLong));
             case BUSY -> new StorageAnswer.Busy();
+            case QUORUM_CONFIRMED -> new StorageAnswer.QuorumConfirmed();
             case SPACE -> new StorageAnswer.Space(readNonNegativeLong(reader), readNonNegativeLong(reader));
             case KEY_STATE -> reader.readEnum(KeyState.values());
             case COMPARISON ->

@@ -2,8 +2,10 @@ package org.zinder.zircon.core.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -30,5 +32,22 @@ class ArcSetTest {
         }
         assertThat(ArcSet.of(first).overlaps(second)).isEqualTo(first.overlaps(second));
         assertThat(difference.containsAll(ArcSet.of(first))).isEqualTo(!first.overlaps(second));
+    }
+
+    @Property(tries = 500, seed = "1")
+    void coveredArcsAreThoseThatEnoughSetsContain(@ForAll long seed) {
+        RandomGenerator random = new SplittableRandom(seed);
+        List<ArcSet> sets = Stream.generate(() -> ArcSet.of(drawArc(random)).without(ArcSet.of(drawArc(random))))
+                .limit(random.nextInt(6))
+                .toList();
+        int minCount = random.nextInt(1, 4);
+
+        ArcSet covered = ArcSet.findCoveredArcs(sets, minCount);
+
+        for (long location : LOCATIONS) {
+            assertThat(covered.contains(location))
+                    .isEqualTo(
+                            sets.stream().filter(set -> set.contains(location)).count() >= minCount);
+        }
     }
 }

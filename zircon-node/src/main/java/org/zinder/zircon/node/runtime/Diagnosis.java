@@ -41,7 +41,7 @@ enum Diagnosis {
                     + " --seed HOST:PORT."),
     CUT_OFF(
             "error",
-            "This node sees far fewer nodes than it used to, so it is probably cut off from most of the network. Until"
+            "This node reaches too few of the nodes that it knew, so it is probably cut off from most of the network. Until"
                     + " they return it serves what it holds, but confirms no insert and reports nothing as missing."
                     + " If they are gone for good, the authority must sign the new size: zircon network bulletin --node-count N."),
     DISK_ERROR(

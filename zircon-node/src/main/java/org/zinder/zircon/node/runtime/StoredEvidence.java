@@ -4,6 +4,7 @@ import static org.zinder.zircon.node.runtime.FileStateStore.requireNonNegative;
 
 import java.util.List;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.SavedEvidence;
@@ -19,7 +20,8 @@ record StoredEvidence(
         List<StoredArc> recentArcs,
         List<Long> missingLocations,
         Extent retainedExtent,
-        boolean adopting) {
+        boolean adopting,
+        List<StoredView> recentViews) {
     static StoredEvidence from(SavedEvidence evidence) {
         SavedEvidence.Roster roster = evidence.roster();
         SavedEvidence.Custody custody = evidence.custody();
@@ -32,7 +34,8 @@ record StoredEvidence(
                 custody.recentArcs().stream().map(StoredArc::from).toList(),
                 custody.missingLocations(),
                 custody.retainedExtent(),
-                custody.adopting());
+                custody.adopting(),
+                custody.recentViews().stream().map(StoredView::from).toList());
     }
 
     SavedEvidence toSavedEvidence() {
@@ -50,7 +53,8 @@ record StoredEvidence(
                         recentArcs.stream().map(StoredArc::toArc).toList(),
                         missingLocations,
                         retainedExtent,
-                        adopting));
+                        adopting,
+                        recentViews.stream().map(StoredView::toViewSnapshot).toList()));
     }
 
     /** Jackson would also write the getters of an {@link Arc}. */
@@ -61,6 +65,21 @@ record StoredEvidence(
 
         Arc toArc() {
             return new Arc(start, span);
+        }
+    }
+
+    record StoredView(List<StoredArc> arcs, List<List<Long>> locationsByColor) {
+        static StoredView from(SavedEvidence.ViewSnapshot snapshot) {
+            return new StoredView(snapshot.arcs().stream().map(StoredArc::from).toList(), snapshot.locationsByColor());
+        }
+
+        SavedEvidence.ViewSnapshot toViewSnapshot() {
+            if (locationsByColor.size() != Color.COUNT) {
+                throw new IllegalArgumentException(
+                        "locationsByColor must have 4 elements, got " + locationsByColor.size());
+            }
+            return new SavedEvidence.ViewSnapshot(
+                    arcs.stream().map(StoredArc::toArc).toList(), locationsByColor);
         }
     }
 }

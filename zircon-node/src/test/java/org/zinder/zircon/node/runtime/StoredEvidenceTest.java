@@ -39,7 +39,10 @@ class StoredEvidenceTest {
                         List.of(new Arc(1, 2)),
                         List.of(7L, Long.MIN_VALUE),
                         new Extent(3, 4),
-                        true));
+                        true,
+                        List.of(new SavedEvidence.ViewSnapshot(
+                                List.of(new Arc(5, 6)),
+                                List.of(List.of(1L, -2L), List.of(), List.of(), List.of(3L))))));
         Path file = directory.resolve("state.json");
 
         FileStateStore.writeState(

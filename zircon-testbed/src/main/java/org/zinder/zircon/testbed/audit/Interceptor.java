@@ -7,6 +7,7 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.wire.Hello;
 
 /** Observes or changes the traffic of one node, on that node's thread. The defaults change nothing. */
 public interface Interceptor {
@@ -49,5 +50,10 @@ public interface Interceptor {
     /** Returns the plaintext that the node, as an exit, receives instead of {@code message}. */
     default TunnelMessage onExitReceive(TunnelMessage message) {
         return message;
+    }
+
+    /** Returns the protocol that the node takes for the one negotiated on {@code link}. */
+    default Hello getNegotiatedProtocol(Link link, Hello negotiated) {
+        return negotiated;
     }
 }

@@ -4,23 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.QuorumNotice;
 import org.zinder.zircon.core.message.StorageAnswer;
+import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.RosterPhase;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -135,25 +149,32 @@ class DenialEvidenceTest {
         }
     }
 
+    /** The inserted chunks are those that the fewest bridges would store. */
     @ParameterizedTest
-    @ValueSource(ints = {4, 8})
+    @ValueSource(ints = {8, 14})
     void partialPartitionCausesNoDenial(int bridgeCount) {
-        try (Archive archive = createArchive(32 + bridgeCount)) {
+        try (Archive archive = createArchive(56 + bridgeCount)) {
             List<SimulatedNode> nodes = archive.network.getNodes();
-            List<SimulatedNode> bridges = nodes.subList(32, nodes.size());
-            archive.preloadChunks(1);
-            archive.network.partition(nodes.subList(0, 16), PartitionDirection.BOTH, bridges);
+            List<SimulatedNode> bridges = nodes.subList(56, nodes.size());
+            archive.network.partition(nodes.subList(0, 28), PartitionDirection.BOTH, bridges);
+            List<Chunk> chunks = Stream.generate(archive::createChunk)
+                    .limit(3000)
+                    .sorted(Comparator.comparingLong(chunk -> archive.listClosestNodes(chunk.getKey(), 6).stream()
+                            .filter(bridges::contains)
+                            .count()))
+                    .limit(400)
+                    .toList();
             List<FetchResult> results = new ArrayList<>();
-            for (int index = 0; index < 600; index++) {
-                Chunk chunk = archive.createChunk();
+            for (int index = 0; index < chunks.size(); index++) {
+                Chunk chunk = chunks.reversed().get(index);
                 ChunkSession reader =
-                        nodes.get((index + 16) % 32).getProtocolNode().getSharedSession();
-                nodes.get(index % 32).getProtocolNode().getSharedSession().insert(chunk, result -> {
+                        nodes.get((index + 28) % 56).getProtocolNode().getSharedSession();
+                nodes.get(index % 56).getProtocolNode().getSharedSession().insert(chunk, result -> {
                     if (result == InsertResult.SAVED) {
                         reader.fetch(chunk.getKey(), ChunkSession.Urgency.INTERACTIVE, results::add);
                     }
                 });
-                archive.network.runFor(Duration.ofMillis(200));
+                archive.network.runFor(Duration.ofMillis(300));
             }
             archive.network.heal();
             archive.network.runFor(SETTLE_TIME.multipliedBy(2));
@@ -213,6 +234,264 @@ class DenialEvidenceTest {
             archive.network.runFor(SETTLE_TIME);
 
             assertThat(node.getProtocolNode().getStatus().ready()).isTrue();
+        }
+    }
+
+    @Test
+    void formerCustodiansDoNotDenyAChunkWhoseHoldersAreAllAbsent() {
+        try (Archive archive = createArchive(80)) {
+            SimulatedNetwork network = archive.network;
+            StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+            archive.listClosestNodes(chunk.getKey(), 2).forEach(SimulatedNode::stop);
+            network.runFor(SETTLE_TIME);
+            List<SimulatedNode> holders = archive.listReplicaSet(chunk.getKey());
+            holders.forEach(node -> node.getChunkStore().putChunk(chunk));
+            archive.keys.add(chunk.getKey());
+            network.getRunningNodes().forEach(SimulatedNode::crash);
+            network.getNodes().stream().filter(node -> !holders.contains(node)).forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 2)).doesNotContain(FetchResult.NOT_FOUND);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "three requests in a row exceed the deadline on slow links",
+            withExceptions = AssertionError.class)
+    void absentKeysGetNotFoundOnSlowLinksRightAfterAFifthCrashes() {
+        try (SimulatedNetwork network = new SimulatedNetwork(1, NetworkProfile.MIXED)) {
+            List<SimulatedNode> nodes = network.addNodes(100, Role.PUBLISHER);
+            network.runFor(SETTLE_TIME);
+            nodes.subList(80, 100).forEach(SimulatedNode::crash);
+            List<FetchResult> results = new ArrayList<>();
+            for (SimulatedNode node : network.getRunningNodes()) {
+                node.getProtocolNode()
+                        .getSharedSession()
+                        .fetch(
+                                SimulatedChunk.createRandom(network.getRandom()).getKey(),
+                                ChunkSession.Urgency.INTERACTIVE,
+                                results::add);
+                network.runFor(Duration.ofMillis(250));
+            }
+            network.runFor(Duration.ofSeconds(5));
+
+            assertThat(Collections.frequency(results, FetchResult.NOT_FOUND)).isGreaterThanOrEqualTo(76);
+        }
+    }
+
+    @Test
+    void newNodeDeniesAbsentKeysBesideMoreKeysThanItKeepsInFull() {
+        try (Archive archive = new Archive(1, 16, SimulatedNetwork::useSingleShard)) {
+            archive.preloadChunks(300_000);
+            archive.network.addNodes(8, Role.PUBLISHER);
+            archive.network.runUntilReady(Duration.ofMinutes(10));
+            archive.network.runFor(Duration.ofMinutes(2));
+
+            assertThat(Stream.generate(() -> archive.network.fetch(
+                                    archive.drawNode(), archive.createChunk().getKey()))
+                            .limit(100))
+                    .containsOnly(FetchResult.NOT_FOUND);
+        }
+    }
+
+    @Test
+    void nodesThatJoinInTheFirstSecondsOfAPartitionAcknowledgeNothing() {
+        try (Archive archive = createArchive(24)) {
+            SimulatedNetwork network = archive.network;
+            List<SimulatedNode> bridges = List.copyOf(network.getNodes().subList(0, 3));
+            List<SimulatedNode> added = createNodes(network, 20);
+            List<SimulatedNode> cutOff = new ArrayList<>(network.getNodes().subList(0, 7));
+            network.partition(cutOff, PartitionDirection.BOTH, bridges);
+            network.runFor(SETTLE_TIME);
+            cutOff.addAll(added);
+            network.partition(cutOff, PartitionDirection.BOTH);
+            added.forEach(node -> node.setSeeds(cutOff.subList(3, 7)));
+            added.forEach(SimulatedNode::start);
+            List<InsertResult> results = new ArrayList<>();
+            for (int round = 0; round < 10; round++) {
+                network.runFor(Duration.ofSeconds(1));
+                added.forEach(
+                        node -> node.getProtocolNode().getSharedSession().insert(archive.createChunk(), results::add));
+            }
+            network.runFor(SETTLE_TIME);
+
+            assertThat(results).hasSize(200).doesNotContain(InsertResult.SAVED);
+        }
+    }
+
+    @Test
+    void replicasThatAnInsertCouldNotReachDoNotDenyItAfterItsHoldersAreCutOff() {
+        try (Archive archive = createArchive(64)) {
+            SimulatedNetwork network = archive.network;
+            Chunk chunk = archive.createChunk();
+            List<SimulatedNode> neighborhood = archive.listClosestNodes(chunk.getKey(), 4);
+            List<SimulatedNode> unreachable = new ArrayList<>(archive.listReplicaSet(chunk.getKey()));
+            unreachable.removeAll(archive.listClosestNodes(chunk.getKey(), 2));
+            network.partition(
+                    unreachable,
+                    PartitionDirection.BOTH,
+                    network.getNodes().stream()
+                            .filter(node -> !neighborhood.contains(node))
+                            .toList());
+            network.runFor(SETTLE_TIME);
+            assertThat(network.insert(neighborhood.getFirst(), chunk)).isTrue();
+            archive.keys.add(chunk.getKey());
+            network.partition(archive.listHolders(chunk.getKey()), PartitionDirection.BOTH);
+
+            assertThat(archive.fetchSavedChunks(unreachable, 90)).doesNotContain(FetchResult.NOT_FOUND);
+        }
+    }
+
+    @Test
+    void sidesThatGrewInAPartialPartitionAreNotBothAuthoritativeOnceItIsComplete() {
+        try (Archive archive = createArchive(16)) {
+            SimulatedNetwork network = archive.network;
+            List<SimulatedNode> bridges = List.copyOf(network.getNodes());
+            List<SimulatedNode> added = createNodes(network, 56);
+            List<SimulatedNode> cutOff = new ArrayList<>(added.subList(0, 28));
+            network.partition(cutOff, PartitionDirection.BOTH, bridges);
+            network.startGradually(added);
+            network.runFor(SETTLE_TIME.multipliedBy(2));
+            cutOff.addAll(bridges.subList(0, 8));
+            network.partition(cutOff, PartitionDirection.BOTH);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(List.of(archive.insertChunk(added.getFirst()), archive.insertChunk(added.getLast())))
+                    .contains(false);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without a bulletin, new nodes cannot tell that their network exists",
+            withExceptions = AssertionError.class)
+    void newNodesWithoutABulletinFoundNoSecondNetwork() {
+        try (Archive archive = createArchive(16)) {
+            archive.preloadChunks(10);
+            List<SimulatedNode> added = createNodes(archive.network, 16);
+            added.forEach(node -> node.setSeeds(added));
+            added.forEach(SimulatedNode::start);
+            archive.network.runFor(SETTLE_TIME);
+
+            assertThat(archive.fetchSavedChunks(added, 2)).doesNotContain(FetchResult.NOT_FOUND);
+        }
+    }
+
+    @Test
+    void nodeThatHasJustLostTheReplicasOfTwoColorsAcknowledgesNothing() {
+        try (Archive archive = createArchive(48)) {
+            SimulatedNetwork network = archive.network;
+            ChunkKey key = archive.createChunk().getKey();
+            SimulatedNode coordinator = archive.listClosestNodes(key, 1).getFirst();
+            List<Color> colors = Color.ALL.stream()
+                    .filter(color -> color != coordinator.getMember().color())
+                    .limit(2)
+                    .toList();
+            List<SimulatedNode> unreachable = archive.listClosestNodes(key, 4).stream()
+                    .filter(node -> colors.contains(node.getMember().color()))
+                    .toList();
+            List<SimulatedNode> bridges = network.getNodes().stream()
+                    .filter(node -> !node.equals(coordinator) && !unreachable.contains(node))
+                    .toList();
+            network.partition(unreachable, PartitionDirection.BOTH, bridges);
+            List<Long> copyCounts = new ArrayList<>();
+            for (int index = 0; index < 60; index++) {
+                Chunk chunk = new SimulatedChunk(new ChunkKey(key.word0(), index, 0, 0));
+                bridges.get(index % bridges.size())
+                        .getProtocolNode()
+                        .getSharedSession()
+                        .insert(chunk, result -> {
+                            if (result == InsertResult.SAVED) {
+                                copyCounts.add(unreachable.stream()
+                                        .filter(node -> node.getChunkStore().hasChunk(chunk.getKey()))
+                                        .count());
+                            }
+                        });
+                network.runFor(Duration.ofMillis(500));
+            }
+            network.runFor(SETTLE_TIME);
+
+            assertThat(copyCounts).isNotEmpty().doesNotContain(0L);
+        }
+    }
+
+    @Test
+    void chunksWhoseCopiesAreAllCorruptBecomeNotFound() {
+        try (Archive archive = createArchive(16)) {
+            List<SimulatedNode> nodes = archive.network.getNodes();
+            for (int index = 0; index < 100; index++) {
+                StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+                archive.keys.add(chunk.getKey());
+                nodes.subList(0, 2).forEach(node -> node.getChunkStore().putChunk(chunk));
+            }
+            nodes.subList(0, 2)
+                    .forEach(node -> ByzantineStorageNode.install(
+                            node,
+                            (query, honest) ->
+                                    query instanceof StorageQuery.Pull ? StorageAnswer.KeyState.UNKNOWN : honest));
+            nodes.subList(2, 16).forEach(SimulatedNode::restart);
+            archive.network.runFor(SETTLE_TIME);
+            archive.keys.forEach(key -> nodes.getFirst().getChunkStore().corruptChunk(key));
+            archive.fetchSavedChunks(archive.drawNodes(16), 100);
+            archive.keys.forEach(key -> nodes.get(1).getChunkStore().corruptChunk(key));
+            archive.fetchSavedChunks(archive.drawNodes(16), 100);
+
+            // Path caches still have some of the chunks.
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 10))
+                    .contains(FetchResult.NOT_FOUND)
+                    .doesNotContain(FetchResult.RETRY_LATER);
+        }
+    }
+
+    @Test
+    void fewUpgradedNodesWorkAfterARestartAmongNodesOfTheEarlierRelease() {
+        try (Archive archive = createArchive(20)) {
+            List<SimulatedNode> upgraded = archive.network.getNodes().subList(0, 6);
+            List<Member> upgradedMembers =
+                    upgraded.stream().map(SimulatedNode::getMember).toList();
+            for (SimulatedNode node : archive.network.getNodes()) {
+                Predicate<Link> isUpgraded =
+                        link -> upgraded.contains(node) && upgradedMembers.contains(link.getRemoteMember());
+                node.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
+                    @Override
+                    public Hello getNegotiatedProtocol(Link link, Hello negotiated) {
+                        return isUpgraded.test(link) ? negotiated : new Hello(2, 2, 0);
+                    }
+
+                    @Override
+                    public Message onSend(Link link, Message message) {
+                        return switch (message) {
+                            case QuorumNotice _
+                            when !isUpgraded.test(link) ->
+                                new QuorumNotice(RosterPhase.NEW, 0, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
+                            case Message.Response(int requestId, StorageAnswer.Custody _)
+                            when !isUpgraded.test(link) -> new Message.Response(requestId, FetchResult.RETRY_LATER);
+                            default -> message;
+                        };
+                    }
+                }));
+                node.crash();
+            }
+            archive.network.getNodes().subList(3, 20).forEach(SimulatedNode::start);
+            archive.network.runFor(SETTLE_TIME);
+
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "new nodes do not vote yet, and half of the voters are no majority",
+            withExceptions = AssertionError.class)
+    void networkWorksIfHalfOfItsFirstNodesLeaveRightAfterGrowth() {
+        try (Archive archive = createArchive(16)) {
+            archive.network.addNodes(24, Role.PUBLISHER);
+            archive.network.runFor(Duration.ofSeconds(10));
+            archive.network.getNodes().subList(8, 16).forEach(SimulatedNode::stop);
+            archive.network.runFor(SETTLE_TIME);
+
+            assertOrdinaryWorkSucceeds(archive);
         }
     }
 }

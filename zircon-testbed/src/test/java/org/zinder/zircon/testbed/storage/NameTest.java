@@ -203,4 +203,25 @@ class NameTest {
             assertThat(archive.sumCounter("coordinated_fetches") - initialCount).isLessThan(results.size());
         }
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void oneRefusingCoordinatorBlocksNoResolve(long seed) {
+        try (Archive archive = new Archive(seed, 48)) {
+            NameResult newest = publishEditions(archive, 3);
+            SimulatedNode liar = archive.listClosestNodes(FIRST_SERIES_KEY, 1).getFirst();
+            liar.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
+                @Override
+                public Message onSend(Link link, Message message) {
+                    return message instanceof Message.Response(int requestId, FetchResult.Found(SignedChunk _))
+                            ? new Message.Response(requestId, FetchResult.RETRY_LATER)
+                            : message;
+                }
+            }));
+            liar.restart();
+            archive.network.runFor(Duration.ofMinutes(2));
+
+            assertThat(resolveName(archive, archive.network.getNodes(), 2)).containsOnly(newest);
+        }
+    }
 }

@@ -1,0 +1,186 @@
+package org.zinder.zircon.core.repair;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ArcSet;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.SavedEvidence.ViewSnapshot;
+import org.zinder.zircon.core.placement.NeighborView;
+
+/**
+ * The recent views in which the network could acknowledge inserts. If a replica set of one of them is absent, it may have
+ * keys that former custodians have never seen ({@code no-false-not-found}).
+ */
+final class ViewHistory {
+    /** The time in the main part of the network after which a replaced view is forgotten. It outlasts a link timeout. */
+    private static final long RETENTION_NANOS = Duration.ofSeconds(70).toNanos();
+
+    private static final long MIN_SPACING_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final int MAX_VIEW_COUNT = 24;
+
+    private final RepairContext context;
+    private final List<Entry> entries = new ArrayList<>();
+    private long intactSinceNanos = Long.MAX_VALUE;
+
+    /** {@code exposedArcs} are those in which this node could not reach all replicas, and so may have missed inserts. */
+    private record Entry(ViewSnapshot snapshot, ArcSet exposedArcs, long createdAtNanos) {
+        Entry intersect(ArcSet arcs) {
+            List<Arc> remaining = ArcSet.of(snapshot.arcs()).intersect(arcs).listArcs();
+            return new Entry(new ViewSnapshot(remaining, snapshot.locationsByColor()), exposedArcs, createdAtNanos);
+        }
+    }
+
+    ViewHistory(RepairContext context, List<ViewSnapshot> saved) {
+        this.context = context;
+        saved.forEach(
+                snapshot -> entries.add(new Entry(snapshot, ArcSet.EMPTY, context.getNanoTime() - MIN_SPACING_NANOS)));
+    }
+
+    List<ViewSnapshot> listSnapshots() {
+        return entries.stream().map(Entry::snapshot).toList();
+    }
+
+    /** The locations at which two thirds of a remembered replica set are not among {@code presentLocations}. */
+    ArcSet findOrphanedArcs(Set<Long> presentLocations) {
+        return entries.stream()
+                .map(entry -> findOrphanedArcs(entry.snapshot, presentLocations))
+                .reduce(ArcSet.EMPTY, ArcSet::union);
+    }
+
+    /** The orphaned locations, given the nodes of the current view. */
+    ArcSet findOrphanedArcs() {
+        return findOrphanedArcs(getViewLocations());
+    }
+
+    /** The orphaned locations at which even current custody may lack keys, since the last two replicas may have lagged. */
+    ArcSet findExposedOrphanedArcs(Set<Long> presentLocations) {
+        return entries.stream()
+                .map(entry -> findOrphanedArcs(entry.snapshot, presentLocations)
+                        .intersect(entry.exposedArcs)
+                        .union(findAbsentReplicaArcs(
+                                entry.snapshot,
+                                presentLocations,
+                                context.getView().getReplicaCount() - 2)))
+                .reduce(ArcSet.EMPTY, ArcSet::union);
+    }
+
+    /** Forgets the replaced views in {@code arcs}, whose keys are known to have custodians. */
+    void removeArcs(ArcSet arcs) {
+        for (int index = 0; index < entries.size() - 1; index++) {
+            entries.set(index, entries.get(index).intersect(arcs.getComplement()));
+        }
+    }
+
+    void removeAllViews() {
+        entries.clear();
+    }
+
+    void update() {
+        long nowNanos = context.getNanoTime();
+        if (!context.views().isIntact()) {
+            intactSinceNanos = Long.MAX_VALUE;
+            return;
+        }
+        intactSinceNanos = Math.min(intactSinceNanos, nowNanos);
+        addEntry(createEntry(nowNanos));
+        long expiryNanos = nowNanos - RETENTION_NANOS;
+        for (int index = 0; index < entries.size() - 1; index++) {
+            if (Math.max(intactSinceNanos, entries.get(index + 1).createdAtNanos) <= expiryNanos) {
+                Entry entry = entries.get(index);
+                entries.set(index, entry.intersect(findOrphanedArcs(entry.snapshot, getViewLocations())));
+            }
+        }
+        entries.removeIf(entry -> entry.snapshot.arcs().isEmpty());
+        if (entries.size() > MAX_VIEW_COUNT) {
+            // The oldest views are those that have orphaned arcs, and the newest may be about to.
+            entries.remove(MAX_VIEW_COUNT / 2);
+        }
+    }
+
+    private void addEntry(Entry entry) {
+        int count = entries.size();
+        if (count > 0
+                && entries.getLast().snapshot.equals(entry.snapshot)
+                && entries.getLast().exposedArcs.containsAll(entry.exposedArcs)) {
+            return;
+        }
+        if (count > 1 && entry.createdAtNanos - entries.get(count - 2).createdAtNanos < MIN_SPACING_NANOS) {
+            entries.removeLast();
+        }
+        entries.add(entry);
+    }
+
+    Set<Long> getViewLocations() {
+        NeighborView view = context.getView();
+        return Set.copyOf(view.listLocations(view.getAllNodes()));
+    }
+
+    private Entry createEntry(long nowNanos) {
+        NeighborView view = context.getView();
+        List<Member> unreachable = context.views().listUnreachableNodes();
+        List<List<Long>> locationsByColor = Color.ALL.stream()
+                .map(color -> listLocations(
+                        view,
+                        color,
+                        unreachable.stream()
+                                .filter(member -> member.color() == color)
+                                .map(Member::getLocation)))
+                .toList();
+        ViewSnapshot snapshot =
+                new ViewSnapshot(List.of(view.getNode(NeighborView.SELF_INDEX).arc()), locationsByColor);
+        return new Entry(snapshot, findAbsentReplicaArcs(snapshot, getViewLocations(), 1), nowNanos);
+    }
+
+    private ArcSet findOrphanedArcs(ViewSnapshot snapshot, Set<Long> presentLocations) {
+        return findAbsentReplicaArcs(
+                snapshot, presentLocations, context.getView().getReplicaCount() * 2 / 3);
+    }
+
+    /**
+     * Takes the k/4 closest nodes of each color for the replica set, whatever their radii. A node counts as absent only
+     * where it would still be among the k/2 closest, since growth also takes live nodes out of the view.
+     */
+    private ArcSet findAbsentReplicaArcs(ViewSnapshot snapshot, Set<Long> presentLocations, int minAbsentCount) {
+        NeighborView view = context.getView();
+        int rankCount = view.getReplicaCount() / Color.COUNT;
+        List<ArcSet> absentArcs = new ArrayList<>();
+        for (Color color : Color.ALL) {
+            List<Long> locations = snapshot.locationsByColor().get(color.getIndex());
+            for (long location : locations) {
+                if (!presentLocations.contains(location)) {
+                    List<Long> currentLocations = listLocations(view, color, Stream.of(location));
+                    absentArcs.add(ArcSet.of(findClosestArc(locations, location, rankCount))
+                            .intersect(ArcSet.of(findClosestArc(currentLocations, location, 2 * rankCount))));
+                }
+            }
+        }
+        return ArcSet.findCoveredArcs(absentArcs, minAbsentCount).intersect(ArcSet.of(snapshot.arcs()));
+    }
+
+    /** The locations of the nodes of {@code color} in {@code view} and {@code addedLocations}, in clockwise order. */
+    private static List<Long> listLocations(NeighborView view, Color color, Stream<Long> addedLocations) {
+        return Stream.concat(view.listLocations(view.getNodes(ColorSet.of(color))).stream(), addedLocations)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** The arc in which {@code location} is among the {@code rankCount} closest of {@code locations}. */
+    private static Arc findClosestArc(List<Long> locations, long location, int rankCount) {
+        int count = locations.size();
+        if (count <= rankCount) {
+            return Arc.WHOLE_RING;
+        }
+        int index = locations.indexOf(location);
+        return Arc.around(
+                location,
+                (location - locations.get(Math.floorMod(index - rankCount, count))) >>> 1,
+                (locations.get((index + rankCount) % count) - location) >>> 1);
+    }
+}
