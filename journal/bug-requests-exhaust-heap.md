@@ -11,3 +11,21 @@
 - **Cost:** The ninth concurrent search and the 33rd listing wait, and get 503 after 10 s. More than four open editions read
   less far ahead.
 - **Test:** `ServerMemoryTest`.
+
+## 128 file requests still took more than 256 MiB
+
+The heap is what remains beside about 130 MiB of classes, code and native memory. Three things were in no budget: up to 16 delivered chunks
+per range, the 8 chunks that a range gets without free memory, and 1.4 MB of parity per upload. Ranges and uploads now reserve their buffers,
+and the guaranteed counts shrink as more transfers are open. G1 also grew the heap before it reclaimed dead chunks from the old generation.
+
+Peak resident size with 112 ranges and 16 uploads, on three cores at a load average of 110 to 180:
+
+| Variant | MiB, one figure per run |
+|---|---|
+| Before | 272, 285 |
+| Fewer delivered chunks alone | 282 |
+| The whole accounting | 252, 254 |
+| Also two mixed collections per cycle, and less eager growth | 234, 238, 241 |
+
+- **Cost:** With 128 ranges open, also paused ones, each has about 2 chunks in flight. The CPU time of the collector's options was not measured.
+- **Test:** `FileReaderTest.deliveredChunksOfManyRangesTakeASixthOfTheBudget`. No test in the build measures the resident size.

@@ -20,6 +20,9 @@ public final class FileWriter {
     /** This many inserts need no free budget. */
     private static final int MIN_OPEN_COUNT = 16;
 
+    /** The encoder's memory in chunks, which is mostly the parity of one stripe. */
+    private static final int BUFFER_COUNT = 48;
+
     private final ChunkSession session;
     private final ReadAheadBudget.Account account;
     private final Runnable onPrefixExtended;
@@ -36,7 +39,7 @@ public final class FileWriter {
     public FileWriter(ChunkSession session, ReadAheadBudget budget, Runnable onPrefixExtended) {
         this.session = session;
         this.onPrefixExtended = onPrefixExtended;
-        this.account = budget.openAccount(() -> {});
+        this.account = budget.openAccount(() -> {}, BUFFER_COUNT);
         // The network consumes these chunks, and it never pauses.
         account.setConsumerWaiting(true);
     }
@@ -91,6 +94,7 @@ public final class FileWriter {
     private boolean hasCapacity() {
         int openCount = account.getHeldCount();
         return inserts.size() < MAX_TRACKED_COUNT
-                && (openCount < MIN_OPEN_COUNT || (openCount < MAX_OPEN_COUNT && account.tryAcquire(0)));
+                && (openCount < account.getGuaranteedCount(MIN_OPEN_COUNT)
+                        || (openCount < MAX_OPEN_COUNT && account.tryAcquire(0)));
     }
 }

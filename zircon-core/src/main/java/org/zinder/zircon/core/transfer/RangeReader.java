@@ -34,6 +34,9 @@ public final class RangeReader implements Cancellable {
 
     private static final int MAX_DELIVERY_COUNT = 16;
 
+    /** The consumer's memory in chunks, while many ranges are open: the delivered blocks and their plaintext. */
+    private static final int BUFFER_COUNT = 8;
+
     /** A recovery without memory waits for other ranges to finish or pause. */
     private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(250);
 
@@ -63,7 +66,7 @@ public final class RangeReader implements Cancellable {
         this.nextRequestedIndex = fromIndex;
         this.readAheadLimit =
                 toIndex - fromIndex > MAX_READ_AHEAD_COUNT ? FIRST_READ_AHEAD_COUNT : MAX_READ_AHEAD_COUNT;
-        this.account = file.budget.openAccount(this::dropReadAhead);
+        this.account = file.budget.openAccount(this::dropReadAhead, BUFFER_COUNT);
         this.recoveryAlarm = new Alarm(file.budget.scheduler, this::advance);
     }
 
@@ -132,7 +135,9 @@ public final class RangeReader implements Cancellable {
                     && endIndex - stripeEndIndex < TAIL_BLOCK_COUNT
                     && unneededCount < stripe.parityCount()
                     && account.tryAcquire(stripe.getChunkCount());
-            long toIndex = withParity ? stripeEndIndex : Math.min(stripeEndIndex, nextRequestedIndex + RUN_BLOCK_COUNT);
+            long toIndex = withParity
+                    ? stripeEndIndex
+                    : Math.min(stripeEndIndex, nextRequestedIndex + account.getGuaranteedCount(RUN_BLOCK_COUNT));
             if (!withParity && !tryAcquireRun((int) (toIndex - nextRequestedIndex))) {
                 return;
             }
@@ -180,7 +185,7 @@ public final class RangeReader implements Cancellable {
     /** Returns null while the next block is pending. */
     private @Nullable ReadResult<List<Supplier<Chunk>>> takeBlocks() {
         List<Supplier<Chunk>> blocks = new ArrayList<>();
-        while (blocks.size() < MAX_DELIVERY_COUNT
+        while (blocks.size() < account.getGuaranteedCount(MAX_DELIVERY_COUNT)
                 && fetches.peekFirst() instanceof StripeFetch fetch
                 && fetch.findBlock(nextDeliveredIndex) instanceof Supplier<Chunk> block) {
             blocks.add(block);

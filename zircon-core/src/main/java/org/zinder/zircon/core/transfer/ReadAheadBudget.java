@@ -24,6 +24,11 @@ public final class ReadAheadBudget {
     /** Recovering a lost chunk needs its whole stripe, and may exceed the capacity up to this factor. */
     private static final double OVERDRAFT_FACTOR = 1.5;
 
+    /** The share of the capacity for the chunks that transfers get whatever the usage, and again for delivered ones. */
+    private static final double GUARANTEED_SHARE = 1.0 / 6;
+
+    private static final int MIN_GUARANTEED_COUNT = 2;
+
     final Scheduler scheduler;
 
     private final int capacity;
@@ -35,9 +40,10 @@ public final class ReadAheadBudget {
         this.capacity = Math.max(Stripe.MAX_CHUNK_COUNT, Math.toIntExact(capacityBytes / Chunk.SIZE_BYTES));
     }
 
-    /** {@code evictor} must release all that the account holds. */
-    Account openAccount(Runnable evictor) {
-        accounts.add(new Account(evictor));
+    /** {@code evictor} must release all that the account holds. {@code bufferCount} is the memory, in chunks, that the transfer needs besides. */
+    Account openAccount(Runnable evictor, int bufferCount) {
+        accounts.add(new Account(evictor, bufferCount));
+        usedCount += bufferCount;
         return accounts.getLast();
     }
 
@@ -62,16 +68,24 @@ public final class ReadAheadBudget {
     /** The chunks of one range. */
     final class Account {
         private final Runnable evictor;
+        private final int bufferCount;
         private int heldCount;
         private boolean consumerWaiting;
         private long activeAtNanos = scheduler.getNanoTime();
 
-        private Account(Runnable evictor) {
+        private Account(Runnable evictor, int bufferCount) {
             this.evictor = evictor;
+            this.bufferCount = bufferCount;
         }
 
         int getHeldCount() {
             return heldCount;
+        }
+
+        /** The number of chunks, up to {@code maxCount}, that this account may use without free memory. */
+        int getGuaranteedCount(int maxCount) {
+            int shareCount = (int) (GUARANTEED_SHARE * capacity / Math.max(1, accounts.size()));
+            return Math.clamp(shareCount, MIN_GUARANTEED_COUNT, maxCount);
         }
 
         void setConsumerWaiting(boolean waiting) {
@@ -107,7 +121,9 @@ public final class ReadAheadBudget {
         }
 
         void close() {
-            accounts.remove(this);
+            if (accounts.remove(this)) {
+                usedCount -= bufferCount;
+            }
         }
 
         private boolean tryAcquireWithin(int chunkCount, double limit) {

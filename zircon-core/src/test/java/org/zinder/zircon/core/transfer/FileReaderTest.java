@@ -163,6 +163,27 @@ class FileReaderTest {
     }
 
     @Test
+    void deliveredChunksOfManyRangesTakeASixthOfTheBudget() {
+        ManualSession session = new ManualSession(VIDEO.chunks());
+        FileReader file = new FileReader(session, new FileDecoder(VIDEO.link()), budget);
+        List<RangeReader> ranges = IntStream.range(0, 128)
+                .mapToObj(index -> file.openRange(VIDEO.layout(), index, 2000))
+                .toList();
+        List<Supplier<Chunk>> delivered = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            delivered.clear();
+            session.answerFetches();
+            for (RangeReader range : ranges) {
+                range.read(result -> delivered.addAll(((ReadResult.Success<List<Supplier<Chunk>>>) result).value()));
+                session.answerFetches();
+            }
+        }
+
+        assertThat(delivered)
+                .hasSizeBetween(ranges.size(), (int) (ReadAheadBudget.DEFAULT_CAPACITY_BYTES / Chunk.SIZE_BYTES / 6));
+    }
+
+    @Test
     void concurrentRecoveriesDoNotFailForMemory() {
         ManualSession session =
                 new ManualSession(DOCUMENT.chunks().subList(1, DOCUMENT.chunks().size()));
