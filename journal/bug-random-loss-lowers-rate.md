@@ -5,5 +5,8 @@
 - **Cause.** One loss in a sample of 6 to 8 datagrams lowered the limit, and a lower limit did not lower the loss.
 - **Fix.** The limit falls only above 20% loss, and a short sample needs a margin for chance. 12 MB then took 42 s at 4 Mbit/s
   with 3% loss, and 27 s at 6 Mbit/s with 10% (one run each).
-- **Tests.** `CongestionControllerTest.limitEndsAfterAnOutageDespiteRandomLoss`.
+- **A second cause.** A trace showed links that held a backlog at 3 to 14 kB/s for 30 s while the line was idle. Ten samples
+  at that rate took 20 s, and one lost report halved the limit. It now doubles again 4 s after a decrease, and only 12
+  datagrams without a report halve it. Slow phases of 10 to 15 s remain.
+- **Tests.** `CongestionControllerTest.limitEndsAfterAnOutageDespiteRandomLoss` and `minimumLimitEndsSoonOnAFreePath`.
 - **Cost.** A full queue may drop a fifth of the datagrams. Random loss above that still lowers the limit to its minimum.

@@ -6,6 +6,6 @@
 - **Cause.** A train was reported only if its last probe arrived. Old samples outvoted new ones, and loss slowed nothing.
 - **Fix.** A peer reports a train 100 ms after its latest probe. Links get a [rate limit](bug-slow-downlink.md), and two such
   limits restart the measurement.
-- **Tests.** `CongestedLinkTest.trainWhoseLastProbesAreDroppedGivesAnEstimate` and `senderDoesNotFloodASlowDownlink`. The
-  restart has no test.
+- **Tests.** `CongestedLinkTest.trainWhoseLastProbesAreDroppedGivesAnEstimate` and `senderDoesNotFloodASlowDownlink`.
+  `MeasurementRestartsTest` covers the restart.
 - **Cost.** More trains while links are limited.

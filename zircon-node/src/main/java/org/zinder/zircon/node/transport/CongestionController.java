@@ -49,6 +49,9 @@ final class CongestionController {
     /** After this many samples without a decrease, and before the first decrease, each sample doubles the rate. */
     private static final int SLOW_START_SAMPLE_COUNT = 10;
 
+    /** A low rate gives few samples, so this time without a decrease has the same effect. */
+    private static final long SLOW_START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     private static final double IDLE_DOUBLING_NANOS = 4e9;
     private static final long MIN_REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_RETRANSMISSION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -62,9 +65,11 @@ final class CongestionController {
     private double bytesPerSecond = Double.POSITIVE_INFINITY;
     private int sentCount;
     private int sentCountAtRateChange;
+    private int sentCountAtReport;
     private int losslessSampleCount;
     private @Nullable DeliveryReport sampleStart;
     private long reportNanos;
+    private long decreaseNanos;
     private long dropNanos;
     private long saturationNanos;
     private long timerNanos;
@@ -157,6 +162,7 @@ final class CongestionController {
     /** A sample lies between two reports on datagrams that were sent at the current rate. */
     void recordReport(DeliveryReport report) {
         reportNanos = nanoClock.getAsLong();
+        sentCountAtReport = sentCount;
         if (!isLimited() || report.sentCount() - sentCountAtRateChange < 0) {
             return;
         }
@@ -173,7 +179,9 @@ final class CongestionController {
             decreaseRate(Math.max(MIN_DECREASE_FACTOR, DECREASE_MARGIN * (1 - lossRatio)));
         } else if (lossRatio > MAX_INCREASE_LOSS_RATIO) {
             sampleStart = isComplete ? report : sampleStart;
-        } else if (++losslessSampleCount > SLOW_START_SAMPLE_COUNT && isSaturated()) {
+        } else if ((++losslessSampleCount > SLOW_START_SAMPLE_COUNT
+                        || (losslessSampleCount > 1 && reportNanos - decreaseNanos > SLOW_START_DELAY_NANOS))
+                && isSaturated()) {
             startSample(2 * bytesPerSecond);
         } else {
             startSample(INCREASE_FACTOR * bytesPerSecond + INCREASE_BYTES_PER_SECOND);
@@ -187,7 +195,8 @@ final class CongestionController {
             reportNanos = nowNanos;
             setRate(bytesPerSecond * Math.pow(2, (nowNanos - timerNanos) / IDLE_DOUBLING_NANOS));
         } else if (nowNanos - reportNanos > getReportTimeoutNanos()
-                && sentCount - sentCountAtRateChange >= 2 * MIN_SAMPLE_DATAGRAM_COUNT) {
+                && Math.min(sentCount - sentCountAtRateChange, sentCount - sentCountAtReport)
+                        >= 2 * MIN_SAMPLE_DATAGRAM_COUNT) {
             reportNanos = nowNanos;
             decreaseRate(0.5);
         }
@@ -205,6 +214,7 @@ final class CongestionController {
 
     private void decreaseRate(double factor) {
         losslessSampleCount = 0;
+        decreaseNanos = nanoClock.getAsLong();
         startSample(factor * bytesPerSecond);
     }
 

@@ -243,9 +243,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private void sweepLinks() {
         linkContext.monitor().sweep(System.nanoTime(), System.currentTimeMillis());
         congestionMonitor.sweep(connections.getConnections(), meter.getReceivedBytes(), System.nanoTime());
-        if (congestionMonitor.isUplinkCongested()) {
-            linkContext.estimator().restartMeasurement(System.nanoTime());
-        }
+        linkContext.estimator().restartMeasurementIfDue(congestionMonitor.isUplinkCongested(), System.nanoTime());
         linkContext.estimator().sendTrainIfDue(connections, System.nanoTime());
         if (++sweepCount % SWEEPS_PER_STATISTICS_UPDATE == 0) {
             meter.publish(connections.countConnections(Connection::isOpen), getBacklogBytes());

@@ -28,8 +28,6 @@ final class UplinkEstimator {
     private static final long FIRST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long LAST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(120);
 
-    private static final long MIN_RESTART_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
-
     /** Fits the 100 ms queue of a 1.5 Mbit/s uplink. */
     private static final int SHORT_TRAIN_LENGTH = 10;
 
@@ -45,7 +43,7 @@ final class UplinkEstimator {
     private int trainLength = SHORT_TRAIN_LENGTH;
     private long intervalNanos = FIRST_INTERVAL_NANOS;
     private long trainNanos = System.nanoTime();
-    private long restartNanos = trainNanos - MIN_RESTART_INTERVAL_NANOS;
+    private final MeasurementRestarts restarts = new MeasurementRestarts(trainNanos);
 
     UplinkEstimator(DatagramPacer pacer, OptionalLong limit) {
         this.pacer = pacer;
@@ -57,10 +55,9 @@ final class UplinkEstimator {
         return bytesPerSecond;
     }
 
-    /** Discards the samples, because losses suggest a slower uplink. The estimate stays until new samples agree. */
-    void restartMeasurement(long nowNanos) {
-        if (nowNanos - restartNanos >= MIN_RESTART_INTERVAL_NANOS) {
-            restartNanos = nowNanos;
+    /** A restart discards the samples. The estimate stays until new samples agree. */
+    void restartMeasurementIfDue(boolean isCongested, long nowNanos) {
+        if (restarts.tryRestart(isCongested, bytesPerSecond, nowNanos)) {
             intervalNanos = FIRST_INTERVAL_NANOS;
             trainLength = SHORT_TRAIN_LENGTH;
             samples.clear();

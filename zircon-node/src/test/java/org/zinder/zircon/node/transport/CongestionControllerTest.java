@@ -49,6 +49,16 @@ class CongestionControllerTest {
         assertThat(controller.getSentCount()).isLessThan(receivedCount * 3 / 2);
     }
 
+    @Test
+    void minimumLimitEndsSoonOnAFreePath() {
+        sendFor(Duration.ofSeconds(5), () -> false);
+        assertThat(controller.getBytesPerSecond()).isLessThan(2 * CongestionController.MIN_BYTES_PER_SECOND);
+
+        sendFor(Duration.ofSeconds(15), () -> true);
+
+        assertThat(controller.isLimited()).isFalse();
+    }
+
     /** Sends as fast as the limit permits, until it ends. {@code path} tells whether a datagram arrives. */
     private void sendFor(Duration duration, BooleanSupplier path) {
         for (int millis = 1; millis <= duration.toMillis() && controller.isLimited(); millis++) {
