@@ -32,6 +32,11 @@ class FigureBrowserTest extends BrowserTestBase {
             <path class="axis" d="M0 2h70"/><path class="cover" d="M0 0h70v20H0z"/></g></svg></div>
             <p id="ink"><svg xmlns="http://www.w3.org/2000/svg" id="formula" width="70" height="20">
             <path d="M0 0h70v20H0z" fill="currentColor"/></svg></p>
+            <style>#reset:not([fill]), #sheet path { fill: black } #color path { fill: currentColor }</style>
+            <svg xmlns="http://www.w3.org/2000/svg" id="reset" width="70" height="20" fill="lime"><path d="M0 0h70v20H0z"/></svg>
+            <svg xmlns="http://www.w3.org/2000/svg" id="sheet" width="70" height="20">
+            <style>#sheet .bar { fill: lime }</style><path class="bar" d="M0 0h70v20H0z"/></svg>
+            <svg xmlns="http://www.w3.org/2000/svg" id="color" width="70" height="20" style="color: lime"><path d="M0 0h70v20H0z"/></svg>
             <table id="table" background="green.svg"><tr><td>text</td></tr></table>
             """;
 
@@ -110,7 +115,8 @@ class FigureBrowserTest extends BrowserTestBase {
     }
 
     private void waitForFigures() {
-        for (String id : List.of("srcset", "picture", "object", "embed", "image", "use", "line", "formula")) {
+        for (String id : List.of(
+                "srcset", "picture", "object", "embed", "image", "use", "line", "formula", "reset", "sheet", "color")) {
             browser.waitForScript("""
                     (image => {
                       const context = new OffscreenCanvas(70, 20).getContext("2d");

@@ -1,8 +1,11 @@
 // A drawing is shown as an image, which its document's style sheets do not reach. So the frame computes their effect on a
-// probe: a hidden tree with the drawing's classes and ids, and none of its text or other attributes.
+// probe: a hidden tree with the drawing's shapes and attributes, and none of its text, links or URLs.
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const PROBE_ELEMENT_NAME = /^(svg|circle|defs|ellipse|line|marker|path|polygon|polyline|rect|stop|symbol|text|textPath|tspan|use)$/;
+const PROBE_ATTRIBUTE_NAME = /^(?!on|href$|autofocus$)[a-z][\w-]*$/i;
+/** A URL needs a function in CSS, whose name may be escaped. */
+const URL_FUNCTION = /\\|(url|src|image|image-set)\(/i;
 /** frame.html gives these a sentinel value in a probe, which any rule of the document overrides. */
 const SENTINEL_PROPERTIES = [
   "fill", "fill-opacity", "opacity", "stop-color", "stroke", "stroke-dasharray", "stroke-opacity", "stroke-width",
@@ -17,7 +20,7 @@ const DEFAULT_COLOR = "rgb(0, 0, 0)";
 export class DrawingStyles {
   #image;
   #elements;
-  #ownStyles;
+  #sheet;
   #declarations;
 
   /** `image` shows the inert SVG element `drawing` in the frame. */
@@ -25,7 +28,7 @@ export class DrawingStyles {
     this.#image = image;
     this.#elements = [drawing, ...drawing.querySelectorAll("*")]
       .filter((element) => element instanceof SVGElement && !element.parentElement?.closest("foreignObject"));
-    this.#ownStyles = this.#elements.map((element) => element.getAttribute("style") ?? "");
+    this.#sheet = Document.prototype.createElementNS.call(drawing.ownerDocument, SVG_NAMESPACE, "style");
     this.#declarations = this.#elements.map(() => "");
   }
 
@@ -38,8 +41,12 @@ export class DrawingStyles {
     if (declarations === null) return Infinity;
     if (declarations.every((text, index) => text === this.#declarations[index])) return null;
     this.#declarations = declarations;
-    this.#elements.forEach((element, index) => element.setAttribute("style", declarations[index] + this.#ownStyles[index]));
-    return declarations.reduce((sum, text) => sum + text.length, 0);
+    const indexesByText = new Map([...new Set(declarations)].map((text, index) => [text, index]));
+    this.#elements.forEach((element, index) => element.setAttribute("data-zircon-rule", indexesByText.get(declarations[index])));
+    // Rules in a layer override presentation attributes, but not the drawing's own styles.
+    const rules = [...indexesByText].map(([text, index]) => `[data-zircon-rule="${index}"]{${text}}`);
+    this.#elements[0].appendChild(this.#sheet).textContent = `@layer{${rules.join("")}}`;
+    return this.#sheet.textContent.length;
   }
 
   #computeDeclarations(maxLength) {
@@ -47,7 +54,9 @@ export class DrawingStyles {
     const probesByElement = new Map();
     for (const element of this.#elements) {
       const probe = target.createElementNS(SVG_NAMESPACE, PROBE_ELEMENT_NAME.test(element.localName) ? element.localName : "g");
-      for (const name of ["class", "id"]) if (element.hasAttribute(name)) probe.setAttribute(name, element.getAttribute(name));
+      for (const { name, value } of element.attributes) {
+        if (PROBE_ATTRIBUTE_NAME.test(name)) probe.setAttribute(name, URL_FUNCTION.test(value) ? "" : value);
+      }
       probesByElement.get(element.parentElement)?.append(probe);
       probesByElement.set(element, probe);
     }
