@@ -31,6 +31,9 @@ final class Roster {
     /** Linked voters stay below this count, since the peers that displace them may be too new to vote. */
     private static final int MIN_VOTER_COUNT = 16;
 
+    /** With more nodes of 0.2.0 than this share, nobody becomes a voter, since the few upgraded nodes would decide alone. */
+    private static final double MAX_EARLIER_RELEASE_SHARE = 0.25;
+
     private final PeerTable peers;
     private final Map<NodeId, Entry> entries = new LinkedHashMap<>(0);
     private boolean changed;
@@ -61,15 +64,10 @@ final class Roster {
             return heldPeer != null && heldPeer.isRoutable();
         }
 
-        /** A node of 0.2.0 votes by its link alone. Otherwise the first upgraded nodes would depend on each other. */
         int getLevel() {
-            if (heldPeer == null || !heldPeer.isOnRing()) {
-                return 0;
-            }
-            if (!heldPeer.hasDenialEvidence()) {
-                return QuorumNotice.QUORUM_LEVEL;
-            }
-            return heldPeer.getQuorumNotice() instanceof QuorumNotice notice ? notice.level() : 0;
+            return heldPeer != null && heldPeer.isOnRing() && heldPeer.getQuorumNotice() instanceof QuorumNotice notice
+                    ? notice.level()
+                    : 0;
         }
 
         void holdPeer(@Nullable Peer peer) {
@@ -205,11 +203,16 @@ final class Roster {
     /** Promotes and removes the members whose change is confirmed. A member that {@code isAlive} accepts stays. */
     void advanceTick(Predicate<NodeId> isAlive) {
         long voterCount = entries.values().stream().filter(entry -> entry.voter).count();
+        boolean promotes = listLinkedPeers().stream()
+                        .filter(peer -> !peer.hasDenialEvidence())
+                        .count()
+                <= MAX_EARLIER_RELEASE_SHARE * entries.size();
         for (Entry entry : List.copyOf(entries.values())) {
             boolean present = entry.isRoutable() || isAlive.test(entry.contact.id());
             entry.presentTickCount = present ? Math.min(entry.presentTickCount + 1, CHANGE_TICK_COUNT) : 0;
             entry.absentTickCount = present ? 0 : Math.min(entry.absentTickCount + 1, CHANGE_TICK_COUNT);
-            if (!entry.voter
+            if (promotes
+                    && !entry.voter
                     && entry.presentTickCount == CHANGE_TICK_COUNT
                     && entry.getLevel() == QuorumNotice.QUORUM_LEVEL) {
                 entry.voter = true;

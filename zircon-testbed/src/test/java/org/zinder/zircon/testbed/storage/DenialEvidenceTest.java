@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,17 +18,13 @@ import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
-import org.zinder.zircon.core.message.QuorumNotice;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
-import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
-import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.StampedChunk;
-import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
@@ -441,42 +436,6 @@ class DenialEvidenceTest {
             assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 10))
                     .contains(FetchResult.NOT_FOUND)
                     .doesNotContain(FetchResult.RETRY_LATER);
-        }
-    }
-
-    @Test
-    void fewUpgradedNodesWorkAfterARestartAmongNodesOfTheEarlierRelease() {
-        try (Archive archive = createArchive(20)) {
-            List<SimulatedNode> upgraded = archive.network.getNodes().subList(0, 6);
-            List<Member> upgradedMembers =
-                    upgraded.stream().map(SimulatedNode::getMember).toList();
-            for (SimulatedNode node : archive.network.getNodes()) {
-                Predicate<Link> isUpgraded =
-                        link -> upgraded.contains(node) && upgradedMembers.contains(link.getRemoteMember());
-                node.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
-                    @Override
-                    public Hello getNegotiatedProtocol(Link link, Hello negotiated) {
-                        return isUpgraded.test(link) ? negotiated : new Hello(2, 2, 0);
-                    }
-
-                    @Override
-                    public Message onSend(Link link, Message message) {
-                        return switch (message) {
-                            case QuorumNotice _
-                            when !isUpgraded.test(link) ->
-                                new QuorumNotice(RosterPhase.NEW, 0, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
-                            case Message.Response(int requestId, StorageAnswer.Custody _)
-                            when !isUpgraded.test(link) -> new Message.Response(requestId, FetchResult.RETRY_LATER);
-                            default -> message;
-                        };
-                    }
-                }));
-                node.crash();
-            }
-            archive.network.getNodes().subList(3, 20).forEach(SimulatedNode::start);
-            archive.network.runFor(SETTLE_TIME);
-
-            assertOrdinaryWorkSucceeds(archive);
         }
     }
 
