@@ -115,6 +115,11 @@ class WritingSystemBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void pagingShowsEveryParagraphOfAFixedBody() throws IOException {
+        assertPagingShowsEveryParagraph("html { overflow: hidden } body { position: fixed; inset: 0; overflow: auto }");
+    }
+
+    @Test
     void pagingShowsEveryParagraphOfAScrollingElement() throws IOException {
         assertPagingShowsEveryParagraph("main { height: 80vh; overflow: auto }");
     }
