@@ -39,7 +39,8 @@ public final class FileWriter {
     public FileWriter(ChunkSession session, ReadAheadBudget budget, Runnable onPrefixExtended) {
         this.session = session;
         this.onPrefixExtended = onPrefixExtended;
-        this.account = budget.openAccount(() -> {}, BUFFER_COUNT);
+        this.account = budget.openAccount(() -> {});
+        account.setBufferCount(BUFFER_COUNT);
         // The network consumes these chunks, and it never pauses.
         account.setConsumerWaiting(true);
     }

@@ -66,7 +66,7 @@ public final class RangeReader implements Cancellable {
         this.nextRequestedIndex = fromIndex;
         this.readAheadLimit =
                 toIndex - fromIndex > MAX_READ_AHEAD_COUNT ? FIRST_READ_AHEAD_COUNT : MAX_READ_AHEAD_COUNT;
-        this.account = file.budget.openAccount(this::dropReadAhead, BUFFER_COUNT);
+        this.account = file.budget.openAccount(this::dropReadAhead);
         this.recoveryAlarm = new Alarm(file.budget.scheduler, this::advance);
     }
 
@@ -86,6 +86,7 @@ public final class RangeReader implements Cancellable {
      */
     public void read(Consumer<ReadResult<List<Supplier<Chunk>>>> callback) {
         consumer = callback;
+        account.setBufferCount(closed ? 0 : BUFFER_COUNT);
         account.setConsumerWaiting(true);
         advance();
     }

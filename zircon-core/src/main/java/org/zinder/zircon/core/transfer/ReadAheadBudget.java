@@ -40,10 +40,9 @@ public final class ReadAheadBudget {
         this.capacity = Math.max(Stripe.MAX_CHUNK_COUNT, Math.toIntExact(capacityBytes / Chunk.SIZE_BYTES));
     }
 
-    /** {@code evictor} must release all that the account holds. {@code bufferCount} is the memory, in chunks, that the transfer needs besides. */
-    Account openAccount(Runnable evictor, int bufferCount) {
-        accounts.add(new Account(evictor, bufferCount));
-        usedCount += bufferCount;
+    /** {@code evictor} must release all that the account holds. */
+    Account openAccount(Runnable evictor) {
+        accounts.add(new Account(evictor));
         return accounts.getLast();
     }
 
@@ -68,14 +67,13 @@ public final class ReadAheadBudget {
     /** The chunks of one range. */
     final class Account {
         private final Runnable evictor;
-        private final int bufferCount;
+        private int bufferCount;
         private int heldCount;
         private boolean consumerWaiting;
         private long activeAtNanos = scheduler.getNanoTime();
 
-        private Account(Runnable evictor, int bufferCount) {
+        private Account(Runnable evictor) {
             this.evictor = evictor;
-            this.bufferCount = bufferCount;
         }
 
         int getHeldCount() {
@@ -86,6 +84,12 @@ public final class ReadAheadBudget {
         int getGuaranteedCount(int maxCount) {
             int shareCount = (int) (GUARANTEED_SHARE * capacity / Math.max(1, accounts.size()));
             return Math.clamp(shareCount, MIN_GUARANTEED_COUNT, maxCount);
+        }
+
+        /** Sets the memory, in chunks, that the transfer needs besides those that it holds. No eviction frees it. */
+        void setBufferCount(int count) {
+            usedCount += count - bufferCount;
+            bufferCount = count;
         }
 
         void setConsumerWaiting(boolean waiting) {
@@ -121,9 +125,8 @@ public final class ReadAheadBudget {
         }
 
         void close() {
-            if (accounts.remove(this)) {
-                usedCount -= bufferCount;
-            }
+            setBufferCount(0);
+            accounts.remove(this);
         }
 
         private boolean tryAcquireWithin(int chunkCount, double limit) {

@@ -162,6 +162,19 @@ class FileReaderTest {
         assertThat(session.fetches).hasSize(768 - 1);
     }
 
+    /** A paused download of a collection has one range that was read, and several that were opened ahead. */
+    @Test
+    void unreadRangesLeaveTheMemoryForARecovery() {
+        for (int index = 0; index < 32 * 9; index++) {
+            openRange(new ManualSession(List.of()), DOCUMENT, 0, 1);
+        }
+        scheduler.runFor(Duration.ofSeconds(3));
+        ManualSession session =
+                new ManualSession(DOCUMENT.chunks().subList(1, DOCUMENT.chunks().size()));
+
+        assertThat(readRange(session, DOCUMENT, 0, 1)).isNull();
+    }
+
     @Test
     void deliveredChunksOfManyRangesTakeASixthOfTheBudget() {
         ManualSession session = new ManualSession(VIDEO.chunks());
