@@ -40,6 +40,7 @@ public final class RangeReader implements Cancellable {
     /** A recovery without memory waits for other ranges to finish or pause. */
     private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(250);
 
+    /** It fails once no recovery of the node has started for this long. */
     private static final long MAX_RECOVERY_WAIT_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final FileReader file;
@@ -49,7 +50,7 @@ public final class RangeReader implements Cancellable {
     private final ReadAheadBudget.Account account;
     private final Deque<StripeFetch> fetches = new ArrayDeque<>();
     private final Alarm recoveryAlarm;
-    private long recoveryDeadlineNanos = Long.MAX_VALUE;
+    private long recoveryDeferredAtNanos = Long.MAX_VALUE;
     private long nextDeliveredIndex;
     private long nextRequestedIndex;
     private int readAheadLimit;
@@ -124,7 +125,7 @@ public final class RangeReader implements Cancellable {
     }
 
     private void requestAhead() {
-        if (!fetches.isEmpty() && fetches.getFirst().needsParity() && recoveryDeadlineNanos != Long.MAX_VALUE) {
+        if (!fetches.isEmpty() && fetches.getFirst().needsParity() && recoveryDeferredAtNanos != Long.MAX_VALUE) {
             // The next attempt of the deferred recovery would drop these requests again.
             return;
         }
@@ -177,7 +178,7 @@ public final class RangeReader implements Cancellable {
             return false;
         }
         consumer = null;
-        recoveryDeadlineNanos = Long.MAX_VALUE;
+        recoveryDeferredAtNanos = Long.MAX_VALUE;
         account.setConsumerWaiting(false);
         callback.accept(result);
         return true;
@@ -206,9 +207,10 @@ public final class RangeReader implements Cancellable {
 
     private boolean tryDeferRecovery() {
         long nowNanos = file.budget.scheduler.getNanoTime();
-        recoveryDeadlineNanos = Math.min(recoveryDeadlineNanos, nowNanos + MAX_RECOVERY_WAIT_NANOS);
+        recoveryDeferredAtNanos = Math.min(recoveryDeferredAtNanos, nowNanos);
         recoveryAlarm.runWithin(RECOVERY_RETRY_DELAY);
-        return nowNanos < recoveryDeadlineNanos;
+        return nowNanos - Math.max(recoveryDeferredAtNanos, file.budget.getOverdraftAtNanos())
+                < MAX_RECOVERY_WAIT_NANOS;
     }
 
     /** Replaces the read-ahead by the whole stripe of a failed block. */

@@ -34,6 +34,7 @@ public final class ReadAheadBudget {
     private final int capacity;
     private final List<Account> accounts = new ArrayList<>(0);
     private int usedCount;
+    private long overdraftAtNanos;
 
     public ReadAheadBudget(Scheduler scheduler, long capacityBytes) {
         this.scheduler = scheduler;
@@ -44,6 +45,11 @@ public final class ReadAheadBudget {
     Account openAccount(Runnable evictor) {
         accounts.add(new Account(evictor));
         return accounts.getLast();
+    }
+
+    /** The time at which the latest recovery got its memory. */
+    long getOverdraftAtNanos() {
+        return overdraftAtNanos;
     }
 
     /** Evicts paused accounts, the largest first, if that brings the usage down to {@code limit}. */
@@ -111,7 +117,11 @@ public final class ReadAheadBudget {
         }
 
         boolean tryOverdraw(int chunkCount) {
-            return tryAcquireWithin(chunkCount, OVERDRAFT_FACTOR * capacity);
+            boolean acquired = tryAcquireWithin(chunkCount, OVERDRAFT_FACTOR * capacity);
+            if (acquired) {
+                overdraftAtNanos = scheduler.getNanoTime();
+            }
+            return acquired;
         }
 
         /** Acquires chunks whatever the usage. */

@@ -201,14 +201,15 @@ class FileReaderTest {
         ManualSession session =
                 new ManualSession(DOCUMENT.chunks().subList(1, DOCUMENT.chunks().size()));
         List<ReadResult<List<Supplier<Chunk>>>> results = new ArrayList<>();
-        int rangeCount = 12;
+        int rangeCount = 40;
         for (int index = 0; index < rangeCount; index++) {
             openRange(session, DOCUMENT, 0, 1).read(results::add);
         }
 
-        session.answerFetches();
-        scheduler.runFor(Duration.ofSeconds(1));
-        session.answerFetches();
+        for (int roundIndex = 0; roundIndex < 8; roundIndex++) {
+            session.answerFetches();
+            scheduler.runFor(Duration.ofSeconds(40));
+        }
 
         assertThat(results).hasSize(rangeCount).allMatch(ReadResult.Success.class::isInstance);
     }
