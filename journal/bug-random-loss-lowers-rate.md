@@ -9,4 +9,5 @@
   at that rate took 20 s, and one lost report halved the limit. It now doubles again 4 s after a decrease, and only 12
   datagrams without a report halve it. Slow phases of 10 to 15 s remain.
 - **Tests.** `CongestionControllerTest.limitEndsAfterAnOutageDespiteRandomLoss` and `minimumLimitEndsSoonOnAFreePath`.
-- **Cost.** A full queue may drop a fifth of the datagrams. Random loss above that still lowers the limit to its minimum.
+- **Cost.** A full queue may drop a fifth of the datagrams. Random loss above that can still lower the limit to its
+  minimum: `limitSurvivesHeavyRandomLoss` is expected to fail.

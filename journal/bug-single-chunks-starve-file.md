@@ -6,4 +6,4 @@
 - **Fix.** Each tunnel always takes one bulk fetch. While many single chunks time out, `InteractiveWindow` keeps only as many
   open as were recently answered, and refuses the others after 1 s. Still open: nothing refuses inserts that exceed the capacity.
 - **Tests.** `RequestSchedulingTest.singleChunksDoNotStarveAFile` and
-  `SlowDownlinkTest.excessSingleChunksAreRefusedAndTheOthersArrive`.
+  `SlowDownlinkTest.excessSingleChunksAreRefusedAndTheOthersArrive`. `excessInsertsAreRefusedAtOnce` is expected to fail.

@@ -7,6 +7,8 @@
 - **Fix.** A link gets a [rate limit](../docs/transport.md#congestion-control) after heavy loss. A node with a congested
   downlink opens fewer fetches and waits longer. The first attempt did nothing, because quiche's `lostBytes` stays 0 with
   BBR.
+- **Result.** On a busy machine, 7 MB took 99 s at 1 Mbit/s (b0ae27b) and 316 s at 256 kbit/s (47a8588), one run each. The
+  line alone needs 56 and 219 s, and 10.2 to 10.5 MB crossed it.
 - **Tests.** `CongestedLinkTest.senderDoesNotFloodASlowDownlink` and
   `SlowDownlinkTest.congestedDownlinkLimitsTheOpenFetchesAndDefersTheirTimeout`.
 - **Cost.** Two frame types and a feature bit. The reader still repeats requests until she has detected the congestion.

@@ -6,6 +6,7 @@
 - **Cause.** A train was reported only if its last probe arrived. Old samples outvoted new ones, and loss slowed nothing.
 - **Fix.** A peer reports a train 100 ms after its latest probe. Links get a [rate limit](bug-slow-downlink.md), and two such
   limits restart the measurement.
+- **Result.** With b0ae27b, `put` took 38 and 52 s in the two cases, with 4.5 and 9.1 MB sent, and every fetch succeeded.
 - **Tests.** `CongestedLinkTest.trainWhoseLastProbesAreDroppedGivesAnEstimate` and `senderDoesNotFloodASlowDownlink`.
   `MeasurementRestartsTest` covers the restart.
 - **Cost.** More trains while links are limited.

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.support.TokenBucket;
 import org.zinder.zircon.node.transport.DatagramFrame.DeliveryReport;
 
@@ -36,6 +37,16 @@ class CongestionControllerTest {
         sendFor(Duration.ofMinutes(1), () -> random.nextDouble() >= 0.1);
 
         assertThat(controller.isLimited()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "random loss above 20% is taken for congestion", withExceptions = AssertionError.class)
+    void limitSurvivesHeavyRandomLoss() {
+        SplittableRandom random = new SplittableRandom(1);
+
+        sendFor(Duration.ofMinutes(5), () -> random.nextDouble() >= 0.4);
+
+        assertThat(controller.getBytesPerSecond()).isGreaterThan(48_000);
     }
 
     @Test

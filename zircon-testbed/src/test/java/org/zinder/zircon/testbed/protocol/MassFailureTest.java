@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
@@ -36,6 +38,18 @@ class MassFailureTest {
 
         assertThat(builds.getMax()).isLessThan(builds.getSum() / 3);
         assertThat(survivors).allMatch(node -> Networks.getStatus(node).tunnelCount() >= 12);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "ring and storage links are replaced as soon as the lost ones close",
+            withExceptions = AssertionError.class)
+    void replacementOfLinksIsSpreadOverTime() {
+        network.addNodes(40, Role.VOLUNTEER);
+
+        LongSummaryStatistics dials = sampleCounter(crashFifth(), "dials", 12);
+
+        assertThat(dials.getMax()).isLessThan(dials.getSum() / 6);
     }
 
     /** Returns the survivors. */

@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,8 +11,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession;
+import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NatKind;
@@ -113,6 +117,29 @@ class SlowDownlinkTest {
 
             assertThat(Networks.getStatus(reader).counters().get("client_retries"))
                     .isLessThan(OVERLOAD_FETCH_COUNT / 4);
+        }
+    }
+
+    /** The uplink sends about 300 chunks before an insert times out. */
+    @Test
+    @ExpectedToFail(
+            value = "inserts that exceed the capacity wait, instead of being refused at once",
+            withExceptions = AssertionError.class)
+    void excessInsertsAreRefusedAtOnce() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
+            SimulatedNode publisher = network.createNode(Role.PUBLISHER, SLOW_LINK);
+            publisher.start();
+            network.runFor(Duration.ofSeconds(30));
+            List<InsertResult> results = new ArrayList<>();
+
+            for (int index = 0; index < 1_000; index++) {
+                Chunk chunk = Chunk.of(
+                        ByteBuffer.allocate(Chunk.SIZE_BYTES).putInt(index).array());
+                publisher.getProtocolNode().getSharedSession().insert(chunk, results::add);
+            }
+            network.runFor(Duration.ofSeconds(5));
+
+            assertThat(results).contains(InsertResult.RETRY_LATER);
         }
     }
 
