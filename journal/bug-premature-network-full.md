@@ -4,12 +4,12 @@
 
 **Symptom.** After a fifth was lost from a half-full network with one small color, some inserts got 507, which tells a client not to retry.
 
-**Cause.** An eviction pass samples the store. A node answered `NetworkFull` after one pass that found nothing, even while the
-nodes around it were still narrowing and evicting.
+**Cause.** A node answered `NetworkFull` after one eviction pass that found nothing, even while the nodes around it had not yet
+repaired, narrowed and evicted.
 
-**Fix.** It answers retry-later for a minute after its own last narrowing or eviction. One of the 30 seeds still gets 507. There two nodes are
-the only ones of their color in half of the ring, and are full. Another seed has an insert refused three times.
+**Fix.** A coordinator answers retry-later instead for 3 minutes after it has lost four ring neighbors within 30 s. A first attempt let each
+node wait a minute after its own last eviction. That made a full network answer retry-later now and then, and was undone.
 
-**Cost.** A full network gives its 507 up to a minute later.
+**Cost.** After a mass failure, a full network gives its 507 up to 3 minutes later.
 
 **Test.** That test, which failed with its own seed once the denial rules had changed the timing.

@@ -89,7 +89,7 @@ public final class InsertAdmission {
     private void startInsert(StampedChunk stampedChunk, Consumer<Answer> callback) {
         counters.increment(Counters.Event.COORDINATED_INSERTS);
         openInsertCount++;
-        boolean settled = views.isSettled();
+        boolean settled = views.isSettled() && !views.isRearranging();
         NeighborView view = views.getView();
         Predicate<NodeSet> hasMissedTwoColors = silentNodes -> views.hasMissedTwoColors(
                 view, silentNodes, stampedChunk.getKey().getLocation());

@@ -39,6 +39,10 @@ final class InsertCoordinator {
     private NodeSet lagging = NodeSet.EMPTY;
     private NodeSet confirmed = NodeSet.EMPTY;
     private NodeSet full = NodeSet.EMPTY;
+
+    /** The nodes that have refused over a working link. They abstain on the key. */
+    private NodeSet refusing = NodeSet.EMPTY;
+
     private boolean finished;
 
     interface Listener {
@@ -70,7 +74,9 @@ final class InsertCoordinator {
     }
 
     private void advance() {
-        if ((view.isSufficient(confirmed) && !hasMissedTwoColors.test(getSilentNodes())) || isShortOfSpace()) {
+        if ((view.isSufficient(confirmed)
+                        && !hasMissedTwoColors.test(getUnconfirmedNodes().without(refusing)))
+                || isShortOfSpace()) {
             finish();
             return;
         }
@@ -92,7 +98,7 @@ final class InsertCoordinator {
         }
     }
 
-    private NodeSet getSilentNodes() {
+    private NodeSet getUnconfirmedNodes() {
         return asked.without(confirmed).without(full);
     }
 
@@ -106,6 +112,8 @@ final class InsertCoordinator {
             confirmed = confirmed.with(index);
         } else if (answer instanceof Answer.NetworkFull) {
             full = full.with(index);
+        } else if (index == NeighborView.SELF_INDEX || !view.getNeighbor(index).isSuspected()) {
+            refusing = refusing.with(index);
         }
         if (!finished) {
             advance();
@@ -124,11 +132,12 @@ final class InsertCoordinator {
     private void finish() {
         finished = true;
         alarm.cancel();
-        Answer count =
-                hasMissedTwoColors.test(getSilentNodes()) ? FetchResult.RETRY_LATER : view.countReplicas(confirmed);
+        Answer count = hasMissedTwoColors.test(getUnconfirmedNodes().without(refusing))
+                ? FetchResult.RETRY_LATER
+                : view.countReplicas(confirmed);
         listener.onFinished(
                 isShortOfSpace() ? new Answer.NetworkFull() : count,
-                !getSilentNodes().isEmpty());
+                !getUnconfirmedNodes().isEmpty());
     }
 
     /** An insert that cannot succeed stores no further copy, since that would only use up the last space. */

@@ -23,12 +23,16 @@ final class LossTracker {
     /** Longer than the size test needs to react once the ring has formed again. */
     private static final long MASS_LOSS_HOLD_NANOS = Duration.ofSeconds(15).toNanos();
 
+    /** Covers the grace period before repair, and the narrowing and eviction that follow it. */
+    private static final long REARRANGEMENT_NANOS = Duration.ofMinutes(3).toNanos();
+
     private static final int MAX_REMEMBERED_LOSS_COUNT = 4 * Color.COUNT * RingView.NEIGHBORS_PER_COLOR_AND_SIDE;
 
     private final Scheduler scheduler;
     private final long location;
     private final LinkedHashMap<Member, Long> lossNanosByNode = new LinkedHashMap<>(0);
     private long holdUntilNanos;
+    private long rearrangedAtNanos = Long.MIN_VALUE;
 
     LossTracker(Scheduler scheduler, long location) {
         this.scheduler = scheduler;
@@ -37,6 +41,10 @@ final class LossTracker {
 
     long getRemainingHoldNanos() {
         return Math.max(0, holdUntilNanos - scheduler.getNanoTime());
+    }
+
+    boolean isRearranging() {
+        return scheduler.getNanoTime() < rearrangedAtNanos;
     }
 
     long countRecentLosses(ColorSet colors) {
@@ -71,6 +79,9 @@ final class LossTracker {
         current.forEach(neighbor -> lossNanosByNode.remove(neighbor.getMember()));
         while (lossNanosByNode.size() > MAX_REMEMBERED_LOSS_COUNT) {
             lossNanosByNode.pollFirstEntry();
+        }
+        if (neighborLost && lossNanosByNode.size() >= MIN_MASS_LOSS_COUNT) {
+            rearrangedAtNanos = nowNanos + REARRANGEMENT_NANOS;
         }
         if (lossNanosByNode.size() < MIN_MASS_LOSS_COUNT) {
             holdUntilNanos = 0;

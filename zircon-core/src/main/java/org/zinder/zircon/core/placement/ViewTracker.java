@@ -205,6 +205,11 @@ public final class ViewTracker {
         return losses.getRemainingHoldNanos();
     }
 
+    /** Whether several ring neighbors were lost together so recently that the others still move their copies. */
+    public boolean isRearranging() {
+        return losses.isRearranging();
+    }
+
     /** The ring neighbors of {@code colors} that were lost in the last 30 s and have not reconnected. */
     public long countRecentLosses(ColorSet colors) {
         return losses.countRecentLosses(colors);

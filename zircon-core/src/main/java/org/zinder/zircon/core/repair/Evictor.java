@@ -35,9 +35,6 @@ final class Evictor {
     /** Adjacent keys have the same holders, so after a failure a pass skips up to this many gaps between nodes. */
     private static final double MAX_SKIPPED_GAPS = 0.5;
 
-    /** A pass samples the keys, so one that finds nothing soon after a narrowing or an eviction proves little. */
-    private static final long MIN_IDLE_NANOS = Duration.ofMinutes(1).toNanos();
-
     private final RepairContext context;
     private final RemoteCounter remoteCounter;
     private final Runnable spaceListener;
@@ -59,7 +56,6 @@ final class Evictor {
     private boolean passFoundEvictable;
 
     private boolean evictionExpected;
-    private long idleAtNanos = Long.MIN_VALUE;
 
     Evictor(RepairContext context, Runnable spaceListener) {
         this.context = context;
@@ -76,7 +72,6 @@ final class Evictor {
         if (currentRadius < radius || (!active && context.getFillLevel() >= FillLevels.EVICTION_START)) {
             active = true;
             evictionExpected = true;
-            idleAtNanos = context.getNanoTime() + MIN_IDLE_NANOS;
             passBackoff.reset();
             passAlarm.runWithin(0);
         }
@@ -89,7 +84,7 @@ final class Evictor {
 
     /** Whether the store will probably regain space although none is added to the network. */
     boolean isEvictionExpected() {
-        return evictionExpected || passFoundEvictable || context.getNanoTime() < idleAtNanos;
+        return evictionExpected || passFoundEvictable;
     }
 
     /** The copies outside the radius come first, since repair does not count them. */
@@ -160,7 +155,6 @@ final class Evictor {
                 if (context.getStore().isWritable()) {
                     context.counters().increment(Counters.Event.EVICTED_CHUNKS);
                     batchProductive = true;
-                    idleAtNanos = context.getNanoTime() + MIN_IDLE_NANOS;
                     passFoundEvictable = true;
                     passBackoff.reset();
                     spaceListener.run();

@@ -2,9 +2,11 @@ package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.Color;
@@ -27,6 +29,8 @@ final class ViewHistory {
     private final RepairContext context;
     private final List<Entry> entries = new ArrayList<>();
     private long intactSinceNanos = Long.MAX_VALUE;
+    private @Nullable NeighborView indexedView;
+    private List<List<Long>> viewLocationsByColor = List.of();
 
     /** {@code exposedArcs} are those in which this node could not reach all replicas, and so may have missed inserts. */
     private record Entry(ViewSnapshot snapshot, ArcSet exposedArcs, long createdAtNanos) {
@@ -60,14 +64,17 @@ final class ViewHistory {
 
     /** The orphaned locations at which even current custody may lack keys, since the last two replicas may have lagged. */
     ArcSet findExposedOrphanedArcs(Set<Long> presentLocations) {
-        return entries.stream()
-                .map(entry -> findOrphanedArcs(entry.snapshot, presentLocations)
-                        .intersect(entry.exposedArcs)
-                        .union(findAbsentReplicaArcs(
-                                entry.snapshot,
-                                presentLocations,
-                                context.getView().getReplicaCount() - 2)))
-                .reduce(ArcSet.EMPTY, ArcSet::union);
+        ArcSet arcs = ArcSet.EMPTY;
+        for (Entry entry : entries) {
+            List<ArcSet> absentArcs = listAbsentReplicaArcs(entry.snapshot, presentLocations);
+            if (absentArcs.size() >= getMinOrphanedCount()) {
+                arcs = arcs.union(ArcSet.findCoveredArcs(absentArcs, getMinOrphanedCount())
+                                .intersect(entry.exposedArcs))
+                        .union(ArcSet.findCoveredArcs(
+                                absentArcs, context.getView().getReplicaCount() - 2));
+            }
+        }
+        return arcs;
     }
 
     /** Forgets the replaced views in {@code arcs}, whose keys are known to have custodians. */
@@ -90,10 +97,11 @@ final class ViewHistory {
         intactSinceNanos = Math.min(intactSinceNanos, nowNanos);
         addEntry(createEntry(nowNanos));
         long expiryNanos = nowNanos - RETENTION_NANOS;
+        Set<Long> viewLocations = getViewLocations();
         for (int index = 0; index < entries.size() - 1; index++) {
             if (Math.max(intactSinceNanos, entries.get(index + 1).createdAtNanos) <= expiryNanos) {
                 Entry entry = entries.get(index);
-                entries.set(index, entry.intersect(findOrphanedArcs(entry.snapshot, getViewLocations())));
+                entries.set(index, entry.intersect(findOrphanedArcs(entry.snapshot, viewLocations)));
             }
         }
         entries.removeIf(entry -> entry.snapshot.arcs().isEmpty());
@@ -122,65 +130,82 @@ final class ViewHistory {
     }
 
     private Entry createEntry(long nowNanos) {
-        NeighborView view = context.getView();
         List<Member> unreachable = context.views().listUnreachableNodes();
         List<List<Long>> locationsByColor = Color.ALL.stream()
-                .map(color -> listLocations(
-                        view,
-                        color,
-                        unreachable.stream()
-                                .filter(member -> member.color() == color)
-                                .map(Member::getLocation)))
+                .map(color -> Stream.concat(
+                                getViewLocationsByColor().get(color.getIndex()).stream(),
+                                unreachable.stream()
+                                        .filter(member -> member.color() == color)
+                                        .map(Member::getLocation))
+                        .distinct()
+                        .sorted()
+                        .toList())
                 .toList();
-        ViewSnapshot snapshot =
-                new ViewSnapshot(List.of(view.getNode(NeighborView.SELF_INDEX).arc()), locationsByColor);
-        return new Entry(snapshot, findAbsentReplicaArcs(snapshot, getViewLocations(), 1), nowNanos);
+        ViewSnapshot snapshot = new ViewSnapshot(
+                List.of(context.getView().getNode(NeighborView.SELF_INDEX).arc()), locationsByColor);
+        return new Entry(
+                snapshot, ArcSet.findCoveredArcs(listAbsentReplicaArcs(snapshot, getViewLocations()), 1), nowNanos);
     }
 
     private ArcSet findOrphanedArcs(ViewSnapshot snapshot, Set<Long> presentLocations) {
-        return findAbsentReplicaArcs(
-                snapshot, presentLocations, context.getView().getReplicaCount() * 2 / 3);
+        return ArcSet.findCoveredArcs(listAbsentReplicaArcs(snapshot, presentLocations), getMinOrphanedCount());
+    }
+
+    private int getMinOrphanedCount() {
+        return context.getView().getReplicaCount() * 2 / 3;
     }
 
     /**
-     * Takes the k/4 closest nodes of each color for the replica set, whatever their radii. A node counts as absent only
+     * For each absent node, the arcs in which it was among the k/4 closest of its color, whatever their radii. It counts only
      * where it would still be among the k/2 closest, since growth also takes live nodes out of the view.
      */
-    private ArcSet findAbsentReplicaArcs(ViewSnapshot snapshot, Set<Long> presentLocations, int minAbsentCount) {
-        NeighborView view = context.getView();
-        int rankCount = view.getReplicaCount() / Color.COUNT;
+    private List<ArcSet> listAbsentReplicaArcs(ViewSnapshot snapshot, Set<Long> presentLocations) {
+        int rankCount = context.getView().getReplicaCount() / Color.COUNT;
         List<ArcSet> absentArcs = new ArrayList<>();
         for (Color color : Color.ALL) {
             List<Long> locations = snapshot.locationsByColor().get(color.getIndex());
-            for (long location : locations) {
-                if (!presentLocations.contains(location)) {
-                    List<Long> currentLocations = listLocations(view, color, Stream.of(location));
-                    absentArcs.add(ArcSet.of(findClosestArc(locations, location, rankCount))
-                            .intersect(ArcSet.of(findClosestArc(currentLocations, location, 2 * rankCount))));
+            for (Long location : locations) {
+                if (presentLocations.contains(location)) {
+                    continue;
+                }
+                Arc replicaArc = findClosestArc(locations, location, rankCount);
+                if (snapshot.arcs().stream().anyMatch(replicaArc::overlaps)) {
+                    Arc nearArc =
+                            findClosestArc(getViewLocationsByColor().get(color.getIndex()), location, 2 * rankCount);
+                    absentArcs.add(
+                            ArcSet.of(replicaArc).intersect(ArcSet.of(nearArc)).intersect(ArcSet.of(snapshot.arcs())));
                 }
             }
         }
-        return ArcSet.findCoveredArcs(absentArcs, minAbsentCount).intersect(ArcSet.of(snapshot.arcs()));
+        return absentArcs;
     }
 
-    /** The locations of the nodes of {@code color} in {@code view} and {@code addedLocations}, in clockwise order. */
-    private static List<Long> listLocations(NeighborView view, Color color, Stream<Long> addedLocations) {
-        return Stream.concat(view.listLocations(view.getNodes(ColorSet.of(color))).stream(), addedLocations)
-                .distinct()
-                .sorted()
-                .toList();
+    @SuppressWarnings("ReferenceEquality")
+    private List<List<Long>> getViewLocationsByColor() {
+        NeighborView view = context.getView();
+        if (view != indexedView) {
+            indexedView = view;
+            viewLocationsByColor = Color.ALL.stream()
+                    .map(color -> view.listLocations(view.getNodes(ColorSet.of(color))).stream()
+                            .sorted()
+                            .toList())
+                    .toList();
+        }
+        return viewLocationsByColor;
     }
 
-    /** The arc in which {@code location} is among the {@code rankCount} closest of {@code locations}. */
+    /** The arc in which {@code location} is closer than all but {@code rankCount} - 1 of the other sorted locations. */
     private static Arc findClosestArc(List<Long> locations, long location, int rankCount) {
+        int searchResult = Collections.binarySearch(locations, location);
+        int index = searchResult >= 0 ? searchResult : -searchResult - 1;
+        int ownCount = searchResult >= 0 ? 1 : 0;
         int count = locations.size();
-        if (count <= rankCount) {
+        if (count - ownCount < rankCount) {
             return Arc.WHOLE_RING;
         }
-        int index = locations.indexOf(location);
         return Arc.around(
                 location,
                 (location - locations.get(Math.floorMod(index - rankCount, count))) >>> 1,
-                (locations.get((index + rankCount) % count) - location) >>> 1);
+                (locations.get((index + ownCount + rankCount - 1) % count) - location) >>> 1);
     }
 }
