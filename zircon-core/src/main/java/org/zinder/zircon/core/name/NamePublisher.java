@@ -128,7 +128,7 @@ public final class NamePublisher {
                     ? request.precondition().acceptsEdition(null)
                     : effect.acceptsLineage(List.of(current));
             // An earlier attempt may have written the content without learning that it was the only one.
-            if (request.content().equals(currentLink)
+            if ((request.content().equals(currentLink) && (isAccepted || effect.getWrittenNumber() > 0))
                     || (isAccepted && (current == null || effect.getWrittenNumber() == 0))) {
                 claimNextNumber(request.content());
             } else if (current == null) {
@@ -148,7 +148,10 @@ public final class NamePublisher {
 
         private void onLineage(List<NameRecord> lineage, int provenCount) {
             if (effect.findEffectiveRecord(lineage) instanceof NameRecord record) {
-                if (lineage.indexOf(record) < provenCount) {
+                if (request.content().equals(lineage.getFirst().edition().link())) {
+                    // An equal rival may have got the number of that edition.
+                    claimNextNumber(request.content());
+                } else if (lineage.indexOf(record) < provenCount) {
                     finalizeLineage(lineage.getFirst(), new NameResult.Success(record));
                 } else {
                     callback.accept(Failure.LINEAGE_UNKNOWN);

@@ -36,7 +36,16 @@ final class PublicationEffect {
     }
 
     private boolean coversBase(List<NameRecord> lineage) {
-        return lineage.getLast().getNumber() <= Math.max(1, request.baseNumber()) || findBaseIndex(lineage) >= 0;
+        int baseIndex = findBaseIndex(lineage);
+        return lineage.getLast().getNumber() <= Math.max(1, request.baseNumber())
+                || (baseIndex >= 0 && (baseIndex + 1 < lineage.size() || !mayRepeatBase(lineage, baseIndex)));
+    }
+
+    /** Whether the edition at {@code baseIndex} may be the effect of a request that publishes its base's content again. */
+    private boolean mayRepeatBase(List<NameRecord> lineage, int baseIndex) {
+        return baseIndex > 0
+                && baseIndex < lineage.size()
+                && getLink(lineage.get(baseIndex)).equals(request.content());
     }
 
     /** Whether {@code lineage} is long enough to show every written record that it descends from. */
@@ -52,6 +61,11 @@ final class PublicationEffect {
             return written;
         }
         int baseIndex = findBaseIndex(lineage);
+        if (mayRepeatBase(lineage, baseIndex)
+                && baseIndex + 1 < lineage.size()
+                && getLink(lineage.get(baseIndex + 1)).equals(request.content())) {
+            return lineage.get(baseIndex);
+        }
         return baseIndex > 0 && getLink(lineage.get(baseIndex - 1)).equals(request.content())
                 ? lineage.get(baseIndex - 1)
                 : null;

@@ -215,6 +215,30 @@ class PublicationOutcomeTest {
     }
 
     @Test
+    void currentContentOnTopOfAnotherBaseIsAConflict() {
+        for (long next = 1; next <= 3; next++) {
+            runPublisher(createPublisher(next - 1, next));
+        }
+
+        assertThat(runPublisher(createPublisher(1, 3))).isEqualTo(Failure.CONFLICT);
+        assertThat(runPublisher(createPublisher(9, 3))).isEqualTo(Failure.CONFLICT);
+        assertThat(getEdition(runPublisher(createPublisher(2, 3))).link()).isEqualTo(createContent(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {NamePublisher.Request.NO_BASE_NUMBER, 1})
+    void repeatOfARequestForTheContentOfItsBaseGetsItsEdition(long baseNumber) {
+        runPublisher(createPublisher(0, 1));
+        Edition repeated = getEdition(runPublisher(createPublisher(1, baseNumber, 1)));
+        runPublisher(createPublisher(1, 2));
+        runPublisher(createPublisher(2, 3));
+
+        assertThat(getEdition(runPublisher(createPublisher(1, baseNumber, 1)))).isEqualTo(repeated);
+        assertThat(runPublisher(createPublisher(2, 2))).isEqualTo(Failure.CONFLICT);
+        assertThat(resolveValue()).isEqualTo(3);
+    }
+
+    @Test
     void editionThatRepeatsTheBaseIsNoConflict() {
         runPublisher(createPublisher(0, 1));
         runPublisher(createPublisher(1, 1));
