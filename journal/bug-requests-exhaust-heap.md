@@ -28,6 +28,7 @@ Peak resident size with 112 ranges and 16 uploads, on three cores at a load aver
 | Also two mixed collections per cycle, and less eager growth | 234, 238, 241 |
 
 - **Found in the fix** by an independent test of the clients: 32 paused downloads of a collection reserved buffers for all ranges that they had
-  opened ahead, and left no memory for a recovery. A range now reserves at its first read (`unreadRangesLeaveTheMemoryForARecovery`).
-- **Cost:** With 128 ranges open, also paused ones, each has about 2 chunks in flight. The CPU time of the collector's options was not measured.
+  opened ahead, and left no memory for a recovery. Reserving only at the first read did not help, since each such range reads one byte.
+  Buffers no longer count against the limit of recoveries (`pausedRangesLeaveTheMemoryForARecovery`).
+- **Cost:** With 128 ranges open, also paused ones, or 16 paused downloads of a collection, each range has about 2 chunks in flight. The CPU time of the collector's options was not measured.
 - **Test:** `FileReaderTest.deliveredChunksOfManyRangesTakeASixthOfTheBudget`. No test in the build measures the resident size.

@@ -117,7 +117,10 @@ public final class ReadAheadBudget {
         }
 
         boolean tryOverdraw(int chunkCount) {
-            boolean acquired = tryAcquireWithin(chunkCount, OVERDRAFT_FACTOR * capacity);
+            // Buffers cannot be evicted, so those of paused transfers would otherwise block every recovery.
+            int totalBufferCount =
+                    accounts.stream().mapToInt(account -> account.bufferCount).sum();
+            boolean acquired = tryAcquireWithin(chunkCount, OVERDRAFT_FACTOR * capacity + totalBufferCount);
             if (acquired) {
                 overdraftAtNanos = scheduler.getNanoTime();
             }

@@ -162,11 +162,13 @@ class FileReaderTest {
         assertThat(session.fetches).hasSize(768 - 1);
     }
 
-    /** A paused download of a collection has one range that was read, and several that were opened ahead. */
+    /** A paused download of a collection has several ranges, each of which has delivered its first block. */
     @Test
-    void unreadRangesLeaveTheMemoryForARecovery() {
+    void pausedRangesLeaveTheMemoryForARecovery() {
         for (int index = 0; index < 32 * 9; index++) {
-            openRange(new ManualSession(List.of()), DOCUMENT, 0, 1);
+            ManualSession pausedSession = new ManualSession(DOCUMENT.chunks());
+            openRange(pausedSession, DOCUMENT, 0, 1).read(_ -> {});
+            pausedSession.answerFetches();
         }
         scheduler.runFor(Duration.ofSeconds(3));
         ManualSession session =
