@@ -26,6 +26,7 @@ Peak resident size with 112 ranges and 16 uploads, on three cores at a load aver
 | Fewer delivered chunks alone | 282 |
 | The whole accounting | 252, 254 |
 | Also two mixed collections per cycle, and less eager growth | 234, 238, 241 |
+| The final code, at a load average of 35 | 253 |
 
 - **Found in the fix** by an independent test of the clients: 32 paused downloads of a collection reserved buffers for all ranges that they had
   opened ahead, and left no memory for a recovery. Reserving only at the first read did not help, since each such range reads one byte.
