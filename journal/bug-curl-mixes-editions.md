@@ -8,6 +8,6 @@
 
 **Fix.** The manual has lines for a name that save the `ETag` and send `If-Match`. A bare `curl -C -` still mixes editions.
 
-**Test.** `DocumentedCurlTest.resumedDownloadOfANameNeverMixesEditions`.
+**Test.** `DocumentedCurlTest.resumedDownloadOfANameNeverMixesEditions`. `PlainCurlTest` runs the bare command, and is expected to fail.
 
 **Cost.** One `HEAD` request, and a file for the `ETag`.

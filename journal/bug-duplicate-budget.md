@@ -6,6 +6,6 @@
   silent one. All peers also share one budget.
 - **Fix.** `Forwarder` checks the reroute budget first, and judges the silent peer. Still open: one peer can exhaust the
   budget, or fill QUIC's receive buffers so that an honest link closes.
-- **Tests.** `RouterTest.refusedRerouteLeavesTheDuplicateBudget`.
-  `DuplicateBudgetTest.slowPeerLeavesADuplicateForACrashedOne` is expected to fail. The choice of peer and the receive
-  buffers have no test.
+- **Tests.** `RouterTest.refusedRerouteLeavesTheDuplicateBudget`, and `SilentPeerTest` for the choice of peer.
+  `DuplicateBudgetTest.slowPeerLeavesADuplicateForACrashedOne` is expected to fail. So is `ReceiveBufferTest`: after 29 MB, a link
+  that had delivered everything was estimated to buffer 212 kB, and a release closes links from 66 kB on.

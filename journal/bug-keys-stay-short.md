@@ -10,7 +10,10 @@
 | A node that restarts often scrubs only part of its store in 30 days | The cursor starts at a random key. | Save the cursor. |
 
 **Tests.** `LyingNeighborTest.acknowledgedInsertHasKCopiesAlthoughAReplicaLies` and `keysAreRepairedAlthoughTheSelectedNodeNeverPulls` are
-expected to fail. The last two rows have no test. An earlier form of the first test passed, because its liar did not repeat its claim
+expected to fail. So is `ScrubRestartTest`, in which as many reads as the store has chunks missed 200 of 433. The third row has no
+test, since it took hours of simulated churn among 1,000 nodes or more.
+
+An earlier form of the first test passed, because its liar did not repeat its claim
 when the client counted the copies, so those inserts were never acknowledged.
 
 That is a further open bug: such a liar blocked 25 of 30 inserts among 20 simulated nodes, since each round selects it again. A repeated

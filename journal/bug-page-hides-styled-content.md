@@ -22,4 +22,4 @@
 with their own sheet. The hidden tree had only classes and ids, and the results were inline styles. It now has all attributes without a URL,
 and the results are rules in a cascade layer.
 The first fix also forced `overflow: visible` on the body, which made a fixed body unscrollable. That is undone, so Back does not restore the
-position inside a body that scrolls by itself.
+position inside a body that scrolls by itself (`KnownIssuesBrowserTest.backRestoresThePosition…`, expected to fail).

@@ -15,4 +15,4 @@ keys scroll along the writing mode's block axis.
 **Test.** `FigureBrowserTest`, `OutageBrowserTest.imagesAndStyleSheets…`, `WritingSystemBrowserTest.pagingShowsEveryParagraph…`.
 
 **Cost.** A retried image is held in memory, up to 32 MB. Backgrounds, fonts and imports that a style sheet loads are still not
-retried.
+retried (`KnownIssuesBrowserTest.importOfAStyleSheetLoadsAfterAnOutage`, expected to fail).

@@ -12,4 +12,4 @@
   before the end of that file, and a byte-exact restoration.
 - **Cost:** Any change starts the upload over. Client and node compute one more SHA-256, and a pack of several files is
   buffered (16 MiB). An HTTP client must send `sha256` to resume.
-- **Test:** `UploadResumeTest`, `UploadTest`.
+- **Test:** `UploadResumeTest`, `UploadTest`. `UndetectedWriteTest` shows the remaining case, and is expected to fail.

@@ -9,4 +9,5 @@
   posting lists for an Arabic stem, which also serves published indexes. The other forms need the file to be indexed again:
   looking up `1974` for `1974г` would fetch every document of that year.
 - **Cost:** Up to about four terms for an Arabic word in place of one. An edition rewrites all postings of a changed file.
-- **Test:** `FoldingAnalyzerTest`, with a seeded property test over nine alphabets.
+- **Test:** `FoldingAnalyzerTest`, with a seeded property test over nine alphabets. Three tests of `OlderIndexTest` show the
+  words that an index of 0.2.0 still misses, and are expected to fail.

@@ -18,4 +18,4 @@ has another color than that record is refused.
 
 **Open.** Nothing connects two accounts or devices at one address. A volunteer's color is in its certificate, so one that is
 added after a reader cannot take hers. Its first start [contacts all colors](bug-unreachable-volunteer-contacts.md) in any
-case.
+case. `SharedAddressTest.readersAtOneAddressContactOneColor` and `LaterVolunteerTest` are expected to fail.

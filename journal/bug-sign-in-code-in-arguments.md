@@ -13,4 +13,4 @@ The address of `open --player` is still an argument of the player. mpv 0.35 refu
 
 **Cost.** A sandboxed browser that cannot read hidden directories needs the printed address pasted.
 
-**Test.** `TransferCommandsTest.browserGetsTheSignInCodeInAnOwnerOnlyFile…`.
+**Test.** `TransferCommandsTest.browserGetsTheSignInCodeInAnOwnerOnlyFile…`. `PlayerArgumentsTest` is expected to fail.

@@ -19,5 +19,6 @@ limit, and cannot be created on a full disk.
 **Test.** `ApiConnectionTest.programOnTheNodesFormerPort…` and `endpointOfAForwardedPort…`.
 
 **Open.** The page and `curl` cannot tie a request to the connection that gave the proof
-(`DocumentedCurlTest.programOnTheNodesFormerPortGetsNoToken`, expected to fail). A separate challenge before each request was not
+(`programOnTheNodesFormerPortGetsNoToken` in `DocumentedCurlTest` and `KnownIssuesBrowserTest`, expected to fail).
+A separate challenge before each request was not
 built, because a relay to the restarted node passes it. A reload would also run the other program's script in the page's origin.

@@ -19,7 +19,7 @@ had its color where the lookup found one.
 
 **Open.** With fewer than 16 seeds some colors have none. Such a volunteer's first datagram must go to another color
 (`firstStartContactsTheOwnColorOnly`, expected to fail), and its certificate fixes its own. A restart in a network of under 64
-nodes contacts all colors too, since its color may have no tester.
+nodes contacts all colors too, since its color may have no tester (`SharedAddressTest.restartOfAnUnreachableVolunteer…`, expected to fail).
 
 A confined first start was built for volunteers whose color has a seed, and dropped. With seeds of all colors, and 8 joiners of
 each kind:
