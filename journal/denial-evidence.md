@@ -23,6 +23,7 @@ A false not-found needs one of three things, and each has its own rule.
   random samples, and the levels amplify the test: a side of a half passes level 1 rarely, and each further level needs most voters to pass.
 - **New and wiped nodes** are no voters, and have level 0, so they add nothing.
 - **An old roster** does not suffice. Those of its voters that have a newer one have level 0 without their own quorum.
+  One that has [no voters yet](bug-roster-without-voters.md) heeds the levels of all its established members.
 - **Joins.** Two sponsors let a node work before it has voters. One liar sponsors nobody.
 - **The first seconds.** Links stay open for 6 to 16 s after a partition has begun. A coordinator that meets a silent node therefore
   polls its roster before it answers, and a sponsored one has its sponsors poll theirs.
@@ -51,6 +52,7 @@ then wait for a bulletin.
 partial and gradual partitions, and a cut of exactly the holders of the newest chunk. It writes and reads chunks and names on
 both sides, and at the end requires ordinary work to succeed. dd1113b failed 11 of the first 20 seeds. The first version of the rules
 failed 5 of 33 seeds. Each later rule below answers a failing seed, and most have a directed test in `DenialEvidenceTest`.
+With all of them, the code shortly before f4a4c75 passed 420 of 420 seeds, and a3bef6a the 268 seeds of an unfinished run.
 
 | Failure | Rule |
 |---|---|

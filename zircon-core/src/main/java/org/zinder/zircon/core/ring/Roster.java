@@ -12,6 +12,7 @@ import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.QuorumNotice;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
+import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.SavedEvidence;
 
 /**
@@ -192,9 +193,11 @@ final class Roster {
         }
         List<Entry> voters =
                 entries.values().stream().filter(entry -> entry.voter).toList();
+        int ownVoteCount = supportsSelf ? 1 : 0;
         int level = 0;
         while (level < QuorumNotice.QUORUM_LEVEL
-                && 2 * (countSupporters(voters, level) + (supportsSelf ? 1 : 0)) > voters.size() + 1) {
+                && 2 * (countSupporters(voters, level) + ownVoteCount) > voters.size() + 1
+                && (!voters.isEmpty() || 2 * (countNonObjectors(level) + ownVoteCount) > entries.size() + 1)) {
             level++;
         }
         return level;
@@ -251,6 +254,18 @@ final class Roster {
                 .filter(predicate)
                 .map(entry -> entry.contact)
                 .toList();
+    }
+
+    /**
+     * The linked members, except the established ones below {@code minLevel}, which may have a newer roster. They replace
+     * the voters of a roster that has none. Elsewhere, many returning nodes could take the quorum from the main part.
+     */
+    private long countNonObjectors(int minLevel) {
+        return listLinkedPeers().stream()
+                .filter(peer -> !(peer.getQuorumNotice() instanceof QuorumNotice notice
+                        && notice.phase() == RosterPhase.ESTABLISHED
+                        && notice.level() < minLevel))
+                .count();
     }
 
     private static long countSupporters(List<Entry> voters, int minLevel) {

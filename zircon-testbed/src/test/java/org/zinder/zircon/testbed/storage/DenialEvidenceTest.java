@@ -129,6 +129,37 @@ class DenialEvidenceTest {
         }
     }
 
+    /** Each outdated node stops before its first 35 s are over, so its roster has no voters. */
+    @Test
+    void nodesThatLeftDuringFoundingDoNotOutvoteThoseThatStayed() {
+        try (Archive archive = createArchive(0)) {
+            SimulatedNetwork network = archive.network;
+            List<SimulatedNode> outdated =
+                    List.copyOf(network.addNodes(16, Role.PUBLISHER).subList(8, 16));
+            network.runUntilReady(Duration.ofSeconds(20));
+            outdated.subList(0, 4).forEach(SimulatedNode::stop);
+            network.addNodes(8, Role.PUBLISHER);
+            network.runFor(Duration.ofSeconds(5));
+            outdated.subList(4, 8).forEach(SimulatedNode::stop);
+            network.runFor(SETTLE_TIME);
+            network.addNodes(12, Role.PUBLISHER);
+            network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+            network.getRunningNodes().forEach(SimulatedNode::stop);
+            outdated.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            network.getNodes().subList(0, 5).forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(network.getRunningNodes()).noneMatch(archive::insertChunk);
+
+            network.getNodes().subList(5, 8).forEach(SimulatedNode::start);
+            network.getNodes().subList(16, 36).forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
     @Test
     void sideThatLosesNodesSlowlyAndSideThatGainsThemAreNeverBothAuthoritative() {
         try (Archive archive = createArchive(40)) {
