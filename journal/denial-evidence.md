@@ -35,6 +35,7 @@ The invariant is that **a node with current custody stores or lists every saved 
 
 - It receives each new insert, as before.
 - It forgets a listed key only when all its holders have answered without it. So neither growth nor a cut unlists a key.
+- A restart loses the list, so it [saves the holders](bug-listed-keys-forgotten.md), and votes only where they are seen.
 - Its successor sees the key at two holders, or inherits it. One liar can neither hide nor invent it.
 - If all holders of an arc vanish at once, nobody can pass it on. The arc gives retry-later until they return, or a bulletin states the node count.
 

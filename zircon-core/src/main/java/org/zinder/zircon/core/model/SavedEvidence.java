@@ -17,6 +17,7 @@ public record SavedEvidence(Roster roster, Custody custody) {
      *
      * @param recentArcs those of {@code arcs} in which the network has not gone on without the node
      * @param missingLocations the saved keys in {@code arcs} whose holders are out of view
+     * @param holderGroups the holders of the other saved keys in {@code arcs} of which the node has no copy
      * @param retainedExtent the extent in which the node may have copies that their neighborhood lacks
      * @param adopting whether the node takes custody without a predecessor when it next syncs
      */
@@ -24,9 +25,13 @@ public record SavedEvidence(Roster roster, Custody custody) {
             List<Arc> arcs,
             List<Arc> recentArcs,
             List<Long> missingLocations,
+            List<HolderGroup> holderGroups,
             Extent retainedExtent,
             boolean adopting,
             List<ViewSnapshot> recentViews) {}
+
+    /** Stands for keys in {@code arc}, each of which had {@code holderCount} holders among {@code holderLocations}. */
+    public record HolderGroup(Arc arc, List<Long> holderLocations, int holderCount) {}
 
     /**
      * The nodes that could receive the inserts in {@code arcs} at one time.
@@ -41,6 +46,6 @@ public record SavedEvidence(Roster roster, Custody custody) {
         return new SavedEvidence(
                 new Roster(
                         upgraded ? RosterPhase.FOUNDING : RosterPhase.NEW, sizeHistory.epoch(), List.of(), List.of()),
-                new Custody(List.of(), List.of(), List.of(), Extent.NONE, upgraded, List.of()));
+                new Custody(List.of(), List.of(), List.of(), List.of(), Extent.NONE, upgraded, List.of()));
     }
 }

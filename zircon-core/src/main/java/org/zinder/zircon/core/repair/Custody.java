@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
@@ -13,6 +14,7 @@ import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.SavedEvidence;
+import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
 
 /**
  * The arcs in which this node stores or lists every saved key, because it has received them from nodes that did. A
@@ -22,8 +24,11 @@ final class Custody {
     /** The arc of any further ones is not saved. */
     private static final int MAX_SAVED_LOCATION_COUNT = 4096;
 
+    private static final int MAX_SAVED_GROUP_COUNT = 1024;
+
     private final RepairContext context;
     private final MissingKeys missingKeys = new MissingKeys();
+    private final ForgottenKeys forgottenKeys;
     private final ViewHistory viewHistory;
 
     /** The arcs that this node has received, and whose successors are not yet known to have them. */
@@ -45,6 +50,7 @@ final class Custody {
         this.heldArcs = ArcSet.of(saved.arcs());
         this.recentArcs = ArcSet.of(saved.recentArcs());
         missingKeys.addLocations(saved.missingLocations());
+        this.forgottenKeys = new ForgottenKeys(saved.holderGroups());
         this.adopting = saved.adopting();
         this.viewHistory = new ViewHistory(context, saved.recentViews());
     }
@@ -69,12 +75,23 @@ final class Custody {
         return context.views().getAbsenceCount() == absenceCount ? recentArcs : ArcSet.EMPTY;
     }
 
-    SavedEvidence.Custody createSnapshot(Extent retainedExtent) {
+    SavedEvidence.Custody createSnapshot(Extent retainedExtent, ListedKeys listedKeys) {
         LocationList missing = LocationList.truncate(missingKeys.streamLocations(heldArcs), MAX_SAVED_LOCATION_COUNT);
+        List<HolderGroup> groups = Stream.concat(
+                        forgottenKeys.listGroups().stream(), listedKeys.listHolderGroups().stream())
+                .filter(group -> heldArcs.overlaps(group.arc()))
+                .distinct()
+                .toList();
+        ArcSet omittedArcs = missing.omittedArcs()
+                .union(ArcSet.of(groups.stream()
+                        .skip(MAX_SAVED_GROUP_COUNT)
+                        .map(HolderGroup::arc)
+                        .toList()));
         return new SavedEvidence.Custody(
-                heldArcs.without(missing.omittedArcs()).listArcs(),
-                getRecentArcs().without(missing.omittedArcs()).listArcs(),
+                heldArcs.without(omittedArcs).listArcs(),
+                getRecentArcs().without(omittedArcs).listArcs(),
                 missing.locations(),
+                groups.stream().limit(MAX_SAVED_GROUP_COUNT).toList(),
                 retainedExtent,
                 adopting,
                 viewHistory.listSnapshots());
@@ -97,6 +114,7 @@ final class Custody {
         if (founding && !wasFounding) {
             adopting = true;
             missingKeys.retainArcs(ArcSet.EMPTY);
+            forgottenKeys.retainArcs(ArcSet.EMPTY);
             viewHistory.removeAllViews();
         }
         viewHistory.update();
@@ -127,6 +145,7 @@ final class Custody {
     /** Forgets the missing keys outside {@link #heldArcs}, and gives up the arcs of those that exceed the limit. */
     void trimMissingKeys() {
         missingKeys.retainArcs(heldArcs);
+        forgottenKeys.retainArcs(heldArcs.without(getCurrentArcs()));
         removeArcs(missingKeys.pollDroppedArcs());
     }
 
@@ -135,21 +154,25 @@ final class Custody {
         Set<Long> comparedLocations = addOwnLocation(query.comparedLocations());
         ArcSet arcs = ArcSet.of(query.arcs()).intersect(heldArcs);
         LongStream unseen = listedKeys.streamSavedLocations(
-                arcs,
-                holders -> !comparedLocations.containsAll(holders)
-                        && holders.stream().filter(comparedLocations::contains).count() < 2);
+                arcs, holders -> !ForgottenKeys.isSeen(holders, holders.size(), comparedLocations));
         LocationList list = LocationList.truncate(
                 LongStream.concat(missingKeys.streamLocations(arcs), unseen), StorageAnswer.Custody.MAX_LOCATION_COUNT);
+        ArcSet unknownArcs = list.omittedArcs().union(findUnseenArcs(comparedLocations));
         return new StorageAnswer.Custody(
                 listFirstArcs(getCurrentArcs()
                         .without(list.omittedArcs())
                         .without(viewHistory
                                 .findExposedOrphanedArcs(comparedLocations)
                                 .intersect(arcs))),
-                listFirstArcs(getRecentArcs().without(list.omittedArcs())),
-                listFirstArcs(heldArcs.without(list.omittedArcs())),
+                listFirstArcs(getRecentArcs().without(unknownArcs)),
+                listFirstArcs(heldArcs.without(unknownArcs)),
                 listFirstArcs(findOrphanedArcs(comparedLocations).intersect(ArcSet.of(query.arcs()))),
                 list.locations());
+    }
+
+    /** The arcs with keys that this node has forgotten, and that a comparison with {@code comparedLocations} may miss. */
+    ArcSet findUnseenArcs(Collection<Long> comparedLocations) {
+        return forgottenKeys.findUnseenArcs(addOwnLocation(comparedLocations)).without(getCurrentArcs());
     }
 
     /** The arcs of which most of a recent replica set is neither this node nor among {@code comparedLocations}. */

@@ -66,8 +66,9 @@ final class CustodyPoll {
      */
     ArcSet getGrantedArcs(Custody own) {
         int majority = view.getReplicaCount() / 2 + 1;
-        List<ArcSet> heldVotes = new ArrayList<>(List.of(own.getHeldArcs()));
-        List<ArcSet> recentVotes = new ArrayList<>(List.of(own.getRecentArcs()));
+        ArcSet unseenArcs = own.findUnseenArcs(reconciliation.listComparedLocations());
+        List<ArcSet> heldVotes = new ArrayList<>(List.of(own.getHeldArcs().without(unseenArcs)));
+        List<ArcSet> recentVotes = new ArrayList<>(List.of(own.getRecentArcs().without(unseenArcs)));
         List<ArcSet> votes = new ArrayList<>();
         answersByIndex.forEach((index, answer) -> {
             if (reconciliation.getComparedNodes().contains(index)) {

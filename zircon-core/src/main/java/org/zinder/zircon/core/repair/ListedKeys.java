@@ -4,16 +4,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSet;
 
@@ -28,6 +31,11 @@ final class ListedKeys {
     /** 18 MiB, and the keys of a 50 GB store. A node abstains on the part of its range that did not fit. */
     private static final int MAX_LOCATION_COUNT = 12 * MAX_KEY_COUNT;
 
+    /** With more distinct sets of holders, a group has the keys of one segment that have the same number of holders. */
+    private static final int MAX_EXACT_GROUP_COUNT = 512;
+
+    private static final int SEGMENT_COUNT = 16;
+
     private final NeighborView view;
     private final long origin;
     private final List<ChunkKey> keys = new ArrayList<>();
@@ -39,6 +47,7 @@ final class ListedKeys {
     private final BitSet provenSavedIndexes = new BitSet(0);
     private boolean truncated;
     private long[] locations = new long[0];
+    private @Nullable List<HolderGroup> holderGroups;
 
     ListedKeys(NeighborView view, long origin) {
         this.view = view;
@@ -48,6 +57,7 @@ final class ListedKeys {
     /** Keys are added clockwise from the origin. {@code holders} refers to this list's view. */
     void addKey(ChunkKey key, NodeSet holders, boolean provenSaved) {
         int index = holderSets.size();
+        holderGroups = null;
         if (index == MAX_LOCATION_COUNT || distinctHolderSets.size() == MAX_KEY_COUNT) {
             truncated = true;
             return;
@@ -108,6 +118,34 @@ final class ListedKeys {
                 .filter(index -> provenSavedIndexes.get(index)
                         && resultsByHolders.computeIfAbsent(holderSets.get(index), testHolders))
                 .mapToLong(index -> locations[index]);
+    }
+
+    /** The holders of the keys that are proven saved, in a form that is small enough to save. */
+    List<HolderGroup> listHolderGroups() {
+        if (holderGroups == null) {
+            boolean exact = distinctHolderSets.size() <= MAX_EXACT_GROUP_COUNT;
+            Map<Object, IndexRange> rangesByGroup = new LinkedHashMap<>();
+            provenSavedIndexes.stream().forEach(index -> {
+                NodeSet holders = holderSets.get(index);
+                rangesByGroup.merge(
+                        exact ? holders : List.of(index * SEGMENT_COUNT / holderSets.size(), holders.size()),
+                        new IndexRange(index, index, holders),
+                        IndexRange::append);
+            });
+            holderGroups = rangesByGroup.values().stream()
+                    .map(range -> new HolderGroup(
+                            Arc.between(locations[range.firstIndex], locations[range.lastIndex]),
+                            view.listLocations(range.holders),
+                            holderSets.get(range.firstIndex).size()))
+                    .toList();
+        }
+        return holderGroups;
+    }
+
+    private record IndexRange(int firstIndex, int lastIndex, NodeSet holders) {
+        IndexRange append(IndexRange next) {
+            return new IndexRange(firstIndex, next.lastIndex, holders.with(next.holders));
+        }
     }
 
     /** Whether keys at {@code location} were dropped for lack of space. */

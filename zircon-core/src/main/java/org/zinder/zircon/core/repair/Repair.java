@@ -220,7 +220,7 @@ public final class Repair {
         context.views()
                 .setRetainedExtent(
                         view.getNearExtent().contains(copyExtent) ? heldExtent : heldExtent.union(copyExtent));
-        SavedEvidence.Custody current = custody.createSnapshot(copyExtent);
+        SavedEvidence.Custody current = custody.createSnapshot(copyExtent, sync.getListedKeys());
         if (!current.equals(savedCustody)) {
             savedCustody = current;
             saveListener.run();

@@ -19,6 +19,7 @@ record StoredEvidence(
         List<StoredArc> custodyArcs,
         List<StoredArc> recentArcs,
         List<Long> missingLocations,
+        List<StoredHolderGroup> holderGroups,
         Extent retainedExtent,
         boolean adopting,
         List<StoredView> recentViews) {
@@ -33,6 +34,7 @@ record StoredEvidence(
                 custody.arcs().stream().map(StoredArc::from).toList(),
                 custody.recentArcs().stream().map(StoredArc::from).toList(),
                 custody.missingLocations(),
+                custody.holderGroups().stream().map(StoredHolderGroup::from).toList(),
                 custody.retainedExtent(),
                 custody.adopting(),
                 custody.recentViews().stream().map(StoredView::from).toList());
@@ -52,6 +54,9 @@ record StoredEvidence(
                         custodyArcs.stream().map(StoredArc::toArc).toList(),
                         recentArcs.stream().map(StoredArc::toArc).toList(),
                         missingLocations,
+                        holderGroups.stream()
+                                .map(StoredHolderGroup::toHolderGroup)
+                                .toList(),
                         retainedExtent,
                         adopting,
                         recentViews.stream().map(StoredView::toViewSnapshot).toList()));
@@ -65,6 +70,17 @@ record StoredEvidence(
 
         Arc toArc() {
             return new Arc(start, span);
+        }
+    }
+
+    record StoredHolderGroup(StoredArc arc, List<Long> holderLocations, int holderCount) {
+        static StoredHolderGroup from(SavedEvidence.HolderGroup group) {
+            return new StoredHolderGroup(StoredArc.from(group.arc()), group.holderLocations(), group.holderCount());
+        }
+
+        SavedEvidence.HolderGroup toHolderGroup() {
+            return new SavedEvidence.HolderGroup(
+                    arc.toArc(), holderLocations, requireNonNegative("holderCount", holderCount));
         }
     }
 

@@ -38,6 +38,7 @@ class StoredEvidenceTest {
                         List.of(new Arc(-5, -9)),
                         List.of(new Arc(1, 2)),
                         List.of(7L, Long.MIN_VALUE),
+                        List.of(new SavedEvidence.HolderGroup(new Arc(8, 9), List.of(4L, -4L, 5L), 2)),
                         new Extent(3, 4),
                         true,
                         List.of(new SavedEvidence.ViewSnapshot(

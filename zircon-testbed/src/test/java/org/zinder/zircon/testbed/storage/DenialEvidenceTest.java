@@ -281,6 +281,50 @@ class DenialEvidenceTest {
         }
     }
 
+    /** A join copies nothing, so after growth most replicas may only list a chunk. */
+    @Test
+    void restartedReplicasDoNotDenyAChunkThatTheyOnlyListed() {
+        try (Archive archive = createArchive(56)) {
+            SimulatedNetwork network = archive.network;
+            StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+            List<SimulatedNode> listing = new ArrayList<>(archive.listReplicaSet(chunk.getKey()));
+            listing.removeAll(archive.listClosestNodes(chunk.getKey(), 1));
+            List<SimulatedNode> holders = new ArrayList<>(archive.listClosestNodes(chunk.getKey(), 5));
+            holders.removeAll(listing);
+            holders.forEach(node -> node.getChunkStore().putChunk(chunk));
+            archive.keys.add(chunk.getKey());
+            listing.forEach(SimulatedNode::restart);
+            network.runFor(SETTLE_TIME);
+            assertThat(archive.listHolders(chunk.getKey())).containsExactlyInAnyOrderElementsOf(holders);
+            network.getRunningNodes().forEach(SimulatedNode::crash);
+            network.getNodes().stream().filter(node -> !holders.contains(node)).forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 2)).containsOnly(FetchResult.RETRY_LATER);
+
+            holders.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 2)).allMatch(FetchResult.Found.class::isInstance);
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    void grownNetworkWorksAfterAnOutageFromWhichAFifthNeverReturns() {
+        try (Archive archive = createArchive(32)) {
+            SimulatedNetwork network = archive.network;
+            archive.preloadChunks(1000);
+            network.addNodes(32, Role.PUBLISHER);
+            network.runFor(SETTLE_TIME.multipliedBy(2));
+            List<SimulatedNode> nodes = network.getNodes();
+            nodes.forEach(SimulatedNode::crash);
+            network.startGradually(nodes.subList(nodes.size() / 5, nodes.size()));
+            network.runFor(SETTLE_TIME);
+
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
     @Test
     @ExpectedToFail(
             value = "three requests in a row exceed the deadline on slow links",
