@@ -33,3 +33,15 @@ Peak resident size with 112 ranges and 16 uploads, on three cores at a load aver
   Buffers no longer count against the limit of recoveries (`pausedRangesLeaveTheMemoryForARecovery`).
 - **Cost:** With 128 ranges open, also paused ones, or 16 paused downloads of a collection, each range has about 2 chunks in flight. The CPU time of the collector's options was not measured.
 - **Test:** `FileReaderTest.deliveredChunksOfManyRangesTakeASixthOfTheBudget`. No test in the build measures the resident size.
+
+## Paused downloads retained a recovered stripe
+
+- **Found by:** an independent test of the clients.
+- **Symptom:** `OutOfMemoryError` after 24 to 69 paused downloads of one 7 MB document. It needs no lost chunk, since a document's stripe is
+  fetched with its parity and usually completed by a recovery.
+- **Cause:** The supplier of a recovered block refers to its `Recovery`, which holds 7 MB. `RangeStream` kept the suppliers of a delivery until the
+  next one, while the budget had released the stripe at its eviction or its last block.
+- **Fix:** `RangeStream` calls all suppliers when they arrive, and keeps only the unread chunks. The other callers, `KeyBlock` and
+  `SimulatedDownload`, keep no supplier. The node now survives 120 paused downloads, with and without lost chunks.
+- **Cost:** A recovery runs, and contradictory parity is reported, up to 15 blocks earlier.
+- **Test:** `FileServiceTest.pausedStreamDoesNotRetainARecoveredStripe`.

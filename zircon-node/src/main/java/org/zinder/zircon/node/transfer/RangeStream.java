@@ -4,9 +4,9 @@ import static org.zinder.zircon.core.file.ChunkCipher.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.file.FileLayout;
@@ -21,7 +21,7 @@ final class RangeStream extends BlockInputStream {
     private final FileLayout layout;
     private final long startOffset;
     private final long endOffset;
-    private Iterator<Supplier<Chunk>> blocks = Collections.emptyIterator();
+    private final Queue<Chunk> blocks = new ArrayDeque<>();
     private long offset;
     private boolean closed;
 
@@ -51,13 +51,13 @@ final class RangeStream extends BlockInputStream {
         if (offset == endOffset) {
             return null;
         }
-        if (!blocks.hasNext()) {
-            blocks = ChunkTree.awaitValue(tree.<List<Supplier<Chunk>>>submitRead(
-                            (file, callback) -> getReader(file).read(callback)))
-                    .iterator();
+        if (blocks.isEmpty()) {
+            List<Supplier<Chunk>> suppliers = ChunkTree.awaitValue(
+                    tree.submitRead((file, callback) -> getReader(file).read(callback)));
+            // The supplier of a recovered block retains its whole stripe, which the budget may no longer count.
+            blocks.addAll(suppliers.stream().map(Supplier::get).toList());
         }
-        byte[] block = tree.getDecoder()
-                .decryptContent(offset / BLOCK_BYTES, blocks.next().get());
+        byte[] block = tree.getDecoder().decryptContent(offset / BLOCK_BYTES, blocks.remove());
         int start = (int) (offset % BLOCK_BYTES);
         int length = (int) Math.min(BLOCK_BYTES - start, endOffset - offset);
         offset += length;

@@ -12,6 +12,7 @@ import static org.zinder.zircon.node.transfer.Transfers.readRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.ContentKind;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.MalformedContentException;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.node.transfer.TransferException.Reason;
@@ -153,6 +155,38 @@ class FileServiceTest {
         }
         readContent(service, link);
         assertThat(network.getFetchCount()).isEqualTo(4);
+    }
+
+    /** The stream pauses before a recovered block, or after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2 * BLOCK_BYTES})
+    void pausedStreamDoesNotRetainARecoveredStripe(int readByteCount) throws IOException {
+        byte[] content = createContent(DOCUMENT_BYTES);
+        FileLink link = publishContent(service, content);
+        network.getInsertedKeys().subList(0, 3).forEach(network::removeChunk);
+        List<WeakReference<Chunk>> fetchedChunks = new ArrayList<>();
+        network.setFetchHandler(key -> network.answerFetch(key).thenApply(result -> {
+            if (!(result instanceof FetchResult.Found(Chunk stored))) {
+                return result;
+            }
+            Chunk copy = Chunk.of(stored.getBytes().clone());
+            fetchedChunks.add(new WeakReference<>(copy));
+            return new FetchResult.Found(copy);
+        }));
+        int rangeBytes = 3 * BLOCK_BYTES;
+
+        try (Publication publication = service.open(link);
+                InputStream stream = publication.openRange(publication.getContent(), 0, rangeBytes)) {
+            assertThat(stream.readNBytes(readByteCount)).isEqualTo(Arrays.copyOf(content, readByteCount));
+            System.gc();
+
+            assertThat(fetchedChunks).hasSizeGreaterThan(DOCUMENT_BYTES / BLOCK_BYTES);
+            assertThat(fetchedChunks.stream()
+                            .filter(chunk -> !chunk.refersTo(null))
+                            .count())
+                    .isLessThanOrEqualTo(link.listRootKeys().size());
+            assertThat(stream.readAllBytes()).isEqualTo(Arrays.copyOfRange(content, readByteCount, rangeBytes));
+        }
     }
 
     @Test
