@@ -40,7 +40,7 @@ public final class RangeReader implements Cancellable {
     /** A recovery without memory waits for other ranges to finish or pause. */
     private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(250);
 
-    /** It fails once no recovery of the node has started for this long. */
+    /** It fails once no fetch of a whole stripe has started or had a result for this long. */
     private static final long MAX_RECOVERY_WAIT_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final FileReader file;
@@ -83,7 +83,8 @@ public final class RangeReader implements Cancellable {
 
     /**
      * Calls back once, possibly inside this call, with the next blocks. A block that parity replaces is computed by its
-     * supplier, which may throw {@link MalformedContentException}. One thread must call all suppliers.
+     * supplier, which may throw {@link MalformedContentException}. One thread must call all suppliers, and
+     * then drop them at once: such a supplier retains its whole stripe outside the budget.
      */
     public void read(Consumer<ReadResult<List<Supplier<Chunk>>>> callback) {
         consumer = callback;
@@ -167,6 +168,9 @@ public final class RangeReader implements Cancellable {
         }
         fetch.setListener(() -> {
             readAheadLimit = fetch.hasAnyChunk() ? MAX_READ_AHEAD_COUNT : readAheadLimit;
+            if (fetch.isWholeStripe()) {
+                file.budget.recordStripeProgress();
+            }
             advance();
         });
         file.prefetchKey(layout, Math.min(endIndex - 1, toIndex + MAX_READ_AHEAD_COUNT));
@@ -209,7 +213,7 @@ public final class RangeReader implements Cancellable {
         long nowNanos = file.budget.scheduler.getNanoTime();
         recoveryDeferredAtNanos = Math.min(recoveryDeferredAtNanos, nowNanos);
         recoveryAlarm.runWithin(RECOVERY_RETRY_DELAY);
-        return nowNanos - Math.max(recoveryDeferredAtNanos, file.budget.getOverdraftAtNanos())
+        return nowNanos - Math.max(recoveryDeferredAtNanos, file.budget.getStripeProgressAtNanos())
                 < MAX_RECOVERY_WAIT_NANOS;
     }
 

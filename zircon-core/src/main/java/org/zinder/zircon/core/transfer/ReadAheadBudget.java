@@ -34,7 +34,7 @@ public final class ReadAheadBudget {
     private final int capacity;
     private final List<Account> accounts = new ArrayList<>(0);
     private int usedCount;
-    private long overdraftAtNanos;
+    private long stripeProgressAtNanos;
 
     public ReadAheadBudget(Scheduler scheduler, long capacityBytes) {
         this.scheduler = scheduler;
@@ -47,9 +47,13 @@ public final class ReadAheadBudget {
         return accounts.getLast();
     }
 
-    /** The time at which the latest recovery got its memory. */
-    long getOverdraftAtNanos() {
-        return overdraftAtNanos;
+    /** The latest time at which a fetch of a whole stripe got its memory or a result. */
+    long getStripeProgressAtNanos() {
+        return stripeProgressAtNanos;
+    }
+
+    void recordStripeProgress() {
+        stripeProgressAtNanos = scheduler.getNanoTime();
     }
 
     /** Evicts paused accounts, the largest first, if that brings the usage down to {@code limit}. */
@@ -122,7 +126,7 @@ public final class ReadAheadBudget {
                     accounts.stream().mapToInt(account -> account.bufferCount).sum();
             boolean acquired = tryAcquireWithin(chunkCount, OVERDRAFT_FACTOR * capacity + totalBufferCount);
             if (acquired) {
-                overdraftAtNanos = scheduler.getNanoTime();
+                recordStripeProgress();
             }
             return acquired;
         }

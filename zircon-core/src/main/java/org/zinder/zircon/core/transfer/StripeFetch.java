@@ -82,6 +82,10 @@ final class StripeFetch {
         return !finished && !wholeStripe && !failedResults.isEmpty();
     }
 
+    boolean isWholeStripe() {
+        return wholeStripe;
+    }
+
     boolean hasAnyChunk() {
         return !chunks.isEmpty();
     }

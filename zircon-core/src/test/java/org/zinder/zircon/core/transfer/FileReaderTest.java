@@ -216,6 +216,47 @@ class FileReaderTest {
         assertThat(results).hasSize(rangeCount).allMatch(ReadResult.Success.class::isInstance);
     }
 
+    /** One chunk arrives every 10 s, so no recovery ends or starts within the timeout of those that wait. */
+    @Test
+    void recoveryWaitsWhileOthersReceiveChunks() {
+        ManualSession session =
+                new ManualSession(DOCUMENT.chunks().subList(1, DOCUMENT.chunks().size()));
+        session.stalledKeys.addAll(listKeys(DOCUMENT, 1, 253));
+        List<ReadResult<List<Supplier<Chunk>>>> results = new ArrayList<>();
+        int rangeCount = 12;
+        for (int index = 0; index < rangeCount; index++) {
+            openRange(session, DOCUMENT, 0, 1).read(results::add);
+        }
+
+        for (ChunkKey key : listKeys(DOCUMENT, 1, 20)) {
+            session.stalledKeys.remove(key);
+            session.answerFetches();
+            scheduler.runFor(Duration.ofSeconds(10));
+        }
+        session.stalledKeys.clear();
+        session.answerFetches();
+        scheduler.runFor(Duration.ofSeconds(1));
+        session.answerFetches();
+
+        assertThat(results).hasSize(rangeCount).allMatch(ReadResult.Success.class::isInstance);
+    }
+
+    @Test
+    void waitingRecoveryTimesOutIfNoOtherReceivesAChunk() {
+        ManualSession session =
+                new ManualSession(DOCUMENT.chunks().subList(1, DOCUMENT.chunks().size()));
+        session.stalledKeys.addAll(listKeys(DOCUMENT, 1, 253));
+        List<ReadResult<List<Supplier<Chunk>>>> results = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            openRange(session, DOCUMENT, 0, 1).read(results::add);
+        }
+
+        session.answerFetches();
+        scheduler.runFor(Duration.ofSeconds(61));
+
+        assertThat(results).containsOnly(new ReadResult.Failure<>(ReadFailure.Unavailable.RETRY_LATER));
+    }
+
     private static List<ChunkKey> listKeys(EncodedFile file, int firstIndex, int count) {
         return file.chunks().subList(firstIndex, firstIndex + count).stream()
                 .map(Chunk::getKey)
