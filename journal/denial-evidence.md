@@ -76,4 +76,4 @@ It is an argument, not a proof. These cases follow from reading, and only the fi
 - The veto takes the closest nodes for the replica set. Where those are full, the real holders are farther, and it may miss their absence.
 - A node learns that a new node is unreachable only after a survey, 11 s later.
 - A node count in a bulletin is the operator's statement that absent nodes are gone, and is trusted.
-- Nodes of 0.2.0 are trusted as that release trusted them.
+- Nodes of 0.2.0 are trusted as that release trusted them, and keep [one vote](bug-late-adoption.md) when they are upgraded.

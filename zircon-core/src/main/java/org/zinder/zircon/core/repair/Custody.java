@@ -42,6 +42,10 @@ final class Custody {
 
     private boolean adopting;
     private boolean founding;
+
+    /** Whether the node was intact while it founded, and has been neither absent nor restarted since. */
+    private boolean presentSinceFounding;
+
     private long faultCount;
     private int absenceCount;
 
@@ -108,11 +112,18 @@ final class Custody {
         currentArcs = context.views().isIntact() ? getCurrentArcs().intersect(replicaArcs) : ArcSet.EMPTY;
         faultCount = context.getStore().getFaultCount();
         recentArcs = getRecentArcs().union(currentArcs);
+        presentSinceFounding &= absenceCount == context.views().getAbsenceCount();
         absenceCount = context.views().getAbsenceCount();
         boolean wasFounding = founding;
         founding = context.views().getRosterPhase() == RosterPhase.FOUNDING;
+        presentSinceFounding |= founding && context.views().isIntact();
+        if (wasFounding && context.views().getRosterPhase() == RosterPhase.JOINING && !heldArcs.isEmpty()) {
+            // The others applied the stated node count earlier, and may have saved keys since.
+            adopting = false;
+        }
         if (founding && !wasFounding) {
             adopting = true;
+            presentSinceFounding = context.views().isIntact();
             missingKeys.retainArcs(ArcSet.EMPTY);
             forgottenKeys.retainArcs(ArcSet.EMPTY);
             viewHistory.removeAllViews();
@@ -125,7 +136,17 @@ final class Custody {
         }
         if ((adopting || founding) && !syncedArcs.isEmpty()) {
             adopting = false;
-            addArcs(syncedArcs);
+            adoptArcs(syncedArcs);
+        }
+    }
+
+    /** A node that may have missed inserts gets only the one vote that it would have as a node of 0.2.0. */
+    private void adoptArcs(ArcSet arcs) {
+        if (presentSinceFounding) {
+            addArcs(arcs);
+        } else {
+            heldArcs = heldArcs.union(arcs);
+            recentArcs = recentArcs.union(arcs);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
@@ -306,6 +308,62 @@ class DenialEvidenceTest {
             network.runFor(SETTLE_TIME);
             assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 2)).allMatch(FetchResult.Found.class::isInstance);
             assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    void nodesThatMissedAStatedNodeCountDoNotDenyALaterChunk() {
+        try (Archive archive = createArchive(48)) {
+            SimulatedNetwork network = archive.network;
+            Chunk chunk = archive.createChunk();
+            List<SimulatedNode> late = archive.listClosestNodes(chunk.getKey(), 1);
+            late.forEach(SimulatedNode::stop);
+            archive.drawNode()
+                    .getProtocolNode()
+                    .offerBulletin(SimulatedCryptography.signBulletin(
+                            Bulletin.INITIAL.createSuccessor().withNodeCount(44)));
+            network.runFor(SETTLE_TIME);
+            assertThat(network.insert(archive.drawNode(), chunk)).isTrue();
+            archive.keys.add(chunk.getKey());
+            List<SimulatedNode> holders = archive.listHolders(chunk.getKey());
+            holders.forEach(SimulatedNode::crash);
+            network.runFor(SETTLE_TIME);
+            late.forEach(SimulatedNode::start);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 90)).doesNotContain(FetchResult.NOT_FOUND);
+
+            holders.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    void nodesThatUpgradeLateDoNotDenyAChunkThatWasSavedWithoutThem() {
+        try (Archive archive = createArchive(48)) {
+            SimulatedNetwork network = archive.network;
+            Chunk chunk = archive.createChunk();
+            List<SimulatedNode> late = archive.listClosestNodes(chunk.getKey(), 1);
+            late.forEach(SimulatedNode::stop);
+            network.runFor(SETTLE_TIME);
+            assertThat(network.insert(archive.drawNode(), chunk)).isTrue();
+            archive.keys.add(chunk.getKey());
+            archive.listHolders(chunk.getKey()).forEach(SimulatedNode::crash);
+            network.runFor(SETTLE_TIME);
+            for (SimulatedNode node : late) {
+                SavedState state = Objects.requireNonNull(node.getStateStore().load());
+                node.getStateStore()
+                        .save(new SavedState(
+                                state.color(),
+                                state.entrySeed(),
+                                state.guards(),
+                                state.knownPeers(),
+                                state.sizeHistory(),
+                                state.bulletin()));
+                node.start();
+            }
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 90)).doesNotContain(FetchResult.NOT_FOUND);
         }
     }
 
