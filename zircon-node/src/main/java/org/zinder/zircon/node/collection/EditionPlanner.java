@@ -117,6 +117,8 @@ final class EditionPlanner {
     /** Call this once, after all additions and removals. */
     EditionPlan createPlan(CollectionUpdate update) throws IOException {
         applyDescriptions(update);
+        Set<String> parentPrefixes = listParentPrefixes();
+        entries.keySet().removeAll(parentPrefixes);
         if (update.replacesAll() && base.root().entries().hasPages()) {
             removedPaths.addAll(EditionComparison.findCandidatePaths(base, entries.values()));
             entries.keySet().retainAll(removedPaths);
@@ -124,6 +126,10 @@ final class EditionPlanner {
         for (CollectionEntry oldEntry : base.findEntries(entries.keySet()).values()) {
             boolean isDescribed = describedPaths.contains(oldEntry.getPath());
             entries.computeIfPresent(oldEntry.getPath(), (_, entry) -> inheritFields(entry, oldEntry, isDescribed));
+        }
+        if (!update.replacesAll()) {
+            removedPaths.addAll(parentPrefixes);
+            dropEmptyDirectoriesWithBaseEntries();
         }
         Map<ContentHash, CollectionEntry> publishedEntries =
                 base.findContents(listUnpublishedFiles().keySet());
@@ -145,6 +151,32 @@ final class EditionPlanner {
                 localFiles.stream()
                         .filter(file -> !file.equals(newFiles.get(file.hash())))
                         .toList());
+    }
+
+    /** The directories above {@code entries}, none of which may have the entry of an empty directory. */
+    private Set<String> listParentPrefixes() {
+        Set<String> prefixes = new HashSet<>();
+        for (String path : entries.keySet()) {
+            for (int length = path.indexOf('/') + 1;
+                    length > 0 && length < path.length();
+                    length = path.indexOf('/', length) + 1) {
+                prefixes.add(path.substring(0, length));
+            }
+        }
+        return prefixes;
+    }
+
+    /** An added empty directory gets no entry if the base keeps any below it. */
+    private void dropEmptyDirectoriesWithBaseEntries() throws IOException {
+        for (String prefix :
+                entries.keySet().stream().filter(path -> path.endsWith("/")).toList()) {
+            CollectionEntry keptEntry = base.listEntries(prefix, "")
+                    .filter(entry -> !entry.getPath().equals(prefix) && !removedPaths.contains(entry.getPath()))
+                    .readNext();
+            if (keptEntry != null) {
+                entries.remove(prefix);
+            }
+        }
     }
 
     /** A packed directory has no hashes, so a file that is sent again counts as changed. */

@@ -86,6 +86,25 @@ class EditionAccuracyTest extends ClientFixture {
                 .containsExactly("2028/", "linked/2028/");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void directoryIsListedAsEmptyOnlyWhileItHasNoEntry(boolean isPacked) throws IOException {
+        createFiles("books/a.txt", "films/b.txt");
+        Files.createDirectory(input.resolve("scans"));
+        FileLink base = isPacked
+                ? uploadPath(input).link()
+                : publishEdition(null, replaceWithInput()).link();
+        CollectionUpdate update = new CollectionUpdate()
+                .addSource("scans/2028/", new LocalSource(Files.writeString(output.resolve("new.txt"), "new"), null))
+                .addSource("", new LocalSource(Files.createDirectory(output.resolve("books")), null))
+                .addSource("", new LocalSource(Files.createDirectory(output.resolve("films")), null))
+                .removePath("films/b.txt");
+
+        assertThat(listEntries(publishEdition(base, update).link()))
+                .extracting(CollectionEntry::getPath)
+                .containsExactly("books/a.txt", "films/", "scans/2028/new.txt");
+    }
+
     @Test
     void changesOfABaseThatIsNoCollectionAreReported() throws IOException {
         createFiles("deleted.txt", "edited.txt");
