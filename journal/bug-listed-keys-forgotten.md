@@ -10,12 +10,17 @@ Seven such replicas were a majority for an arc whose keys they had forgotten. Th
 and most holders were no longer in it.
 
 **Fix.** A node saves who holds its listed keys: for each distinct set of holders, the set and the arc of its keys. After a restart
-it votes in that arc only for a node that has compared two of those holders, or all of them. It drops the set once it has current
+it votes in that arc only for a node that has compared half of those holders, and two if there are that many. It drops the set once it has current
 custody again. Saving the keys themselves was rejected, since a node lists up to 1.5 million. Past 512 sets, the keys of a sixteenth
 of the list that have the same number of holders share one set, and the node assumes that each absent member held each key.
 
-**Cost.** After an outage, an arc with such a key gives retry-later for absent keys until two holders return, or a bulletin states the node count.
+**Cost.** After an outage, an arc with such a key gives retry-later for absent keys until half of its holders return, or a bulletin states the node count.
 With shared sets that can also happen when about half of the nodes near an arc stay away. `state.json` has up to 1,024 sets.
+
+**Open.** A wiped holder keeps its location, and counts as one that has the key. The first fix asked for two holders, and a second
+independent test wiped two. It now takes 6 of 12 wiped during the outage, with the other 6 still away
+(`restartedReplicasDoNotDenyAListedChunkIfHalfOfItsHoldersAreWiped`, expected to fail). An identifier of each store, saved with the
+holders, would close that. It needs a new field in the protocol, and was not built.
 
 **Tests.** `DenialEvidenceTest.restartedReplicasDoNotDenyAChunkThatTheyOnlyListed` and `ForgottenKeysTest`.
 `grownNetworkWorksAfterAnOutageFromWhichAFifthNeverReturns` checks that ordinary work goes on.

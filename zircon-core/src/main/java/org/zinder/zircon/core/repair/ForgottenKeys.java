@@ -19,20 +19,29 @@ final class ForgottenKeys {
 
     /** Whether a key with {@code holderCount} of {@code holderLocations} is at two compared nodes, or at all its holders. */
     static boolean isSeen(List<Long> holderLocations, int holderCount, Set<Long> comparedLocations) {
-        long absentCount = holderLocations.stream()
+        long absentCount = countAbsentNodes(holderLocations, comparedLocations);
+        return absentCount == 0 || holderCount - absentCount >= 2;
+    }
+
+    private static long countAbsentNodes(List<Long> locations, Set<Long> comparedLocations) {
+        return locations.stream()
                 .filter(location -> !comparedLocations.contains(location))
                 .count();
-        return absentCount == 0 || holderCount - absentCount >= 2;
     }
 
     List<HolderGroup> listGroups() {
         return List.copyOf(groups);
     }
 
-    /** The arcs with keys that a comparison with {@code comparedLocations} may miss. */
+    /**
+     * The arcs with keys that a comparison with {@code comparedLocations} may miss. Half of the holders must be
+     * compared, since a few may have lost their stores during the outage.
+     */
     ArcSet findUnseenArcs(Set<Long> comparedLocations) {
         return ArcSet.of(groups.stream()
-                .filter(group -> !isSeen(group.holderLocations(), group.holderCount(), comparedLocations))
+                .filter(group -> !isSeen(group.holderLocations(), group.holderCount(), comparedLocations)
+                        || 2 * countAbsentNodes(group.holderLocations(), comparedLocations)
+                                > group.holderLocations().size())
                 .map(HolderGroup::arc)
                 .toList());
     }

@@ -283,9 +283,20 @@ class DenialEvidenceTest {
         }
     }
 
-    /** A join copies nothing, so after growth most replicas may only list a chunk. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 5})
+    void restartedReplicasDoNotDenyAChunkThatTheyOnlyListed(int wipedCount) {
+        assertListedChunkOutlastsAnOutage(wipedCount);
+    }
+
     @Test
-    void restartedReplicasDoNotDenyAChunkThatTheyOnlyListed() {
+    @ExpectedToFail(value = "a wiped holder counts as one that has the chunk", withExceptions = AssertionError.class)
+    void restartedReplicasDoNotDenyAListedChunkIfHalfOfItsHoldersAreWiped() {
+        assertListedChunkOutlastsAnOutage(6);
+    }
+
+    /** A join copies nothing, so after growth most replicas may only list a chunk. Its intact holders return last. */
+    private static void assertListedChunkOutlastsAnOutage(int wipedCount) {
         try (Archive archive = createArchive(56)) {
             SimulatedNetwork network = archive.network;
             StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
@@ -299,12 +310,14 @@ class DenialEvidenceTest {
             network.runFor(SETTLE_TIME);
             assertThat(archive.listHolders(chunk.getKey())).containsExactlyInAnyOrderElementsOf(holders);
             network.getRunningNodes().forEach(SimulatedNode::crash);
-            network.getNodes().stream().filter(node -> !holders.contains(node)).forEach(SimulatedNode::start);
+            holders.subList(0, wipedCount).forEach(SimulatedNode::wipeDisk);
+            List<SimulatedNode> intact = holders.subList(wipedCount, holders.size());
+            network.getNodes().stream().filter(node -> !intact.contains(node)).forEach(SimulatedNode::start);
             network.runFor(SETTLE_TIME);
 
             assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 2)).containsOnly(FetchResult.RETRY_LATER);
 
-            holders.forEach(SimulatedNode::start);
+            intact.forEach(SimulatedNode::start);
             network.runFor(SETTLE_TIME);
             assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 2)).allMatch(FetchResult.Found.class::isInstance);
             assertOrdinaryWorkSucceeds(archive);
