@@ -37,7 +37,7 @@ Peak resident size with 112 ranges and 16 uploads, on three cores at a load aver
 ## Paused downloads retained a recovered stripe
 
 - **Found by:** an independent test of the clients.
-- **Symptom:** `OutOfMemoryError` after 24 to 69 paused downloads of one 7 MB document. It needs no lost chunk, since a document's stripe is
+- **Symptom:** `OutOfMemoryError` after 23 to 82 paused downloads of one 7 MB document. It needs no lost chunk, since a document's stripe is
   fetched with its parity and usually completed by a recovery.
 - **Cause:** The supplier of a recovered block refers to its `Recovery`, which holds 7 MB. `RangeStream` kept the suppliers of a delivery until the
   next one, while the budget had released the stripe at its eviction or its last block.
