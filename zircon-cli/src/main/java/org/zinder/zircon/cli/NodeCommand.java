@@ -135,7 +135,7 @@ final class NodeCommand implements Callable<Integer> {
                 }
             } while (!node.needsRestart());
             log.warn(
-                    "Restarting, because data directory {} has been mounted again or replaced",
+                    "Restarting, because data directory {} has been mounted again or replaced, or has lost its chunks",
                     dataDirectory.getPath());
         }
         try {

@@ -90,7 +90,7 @@ public final class LockableFile implements Closeable {
     }
 
     /** The device and inode, or null on Windows. */
-    private static @Nullable Object readFileKey(Path path) throws IOException {
+    public static @Nullable Object readFileKey(Path path) throws IOException {
         return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     }
 }

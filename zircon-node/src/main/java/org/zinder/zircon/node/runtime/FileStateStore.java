@@ -52,7 +52,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
     private final SerialExecutor diskExecutor;
 
     private final StateWriter writer;
-    private final @Nullable SavedState initialState;
+    private volatile @Nullable SavedState initialState;
     private final AtomicReference<@Nullable PendingWrite> pendingWrite = new AtomicReference<>();
     private volatile Executor callbackExecutor = Runnable::run;
 
@@ -117,12 +117,51 @@ final class FileStateStore implements StateStore, AutoCloseable {
 
     /** Refuses a saved bulletin that {@code authorityKey} did not sign, like any other damage. */
     void verifyBulletin(VerifyingKey authorityKey) {
-        if (initialState != null && initialState.bulletin() instanceof Opaque bulletin) {
+        if (initialState instanceof SavedState state && state.bulletin() instanceof Opaque bulletin) {
             try {
                 BulletinSet.verify(bulletin, authorityKey::verify);
             } catch (IllegalArgumentException exception) {
                 throw createDamageError(file, exception);
             }
+        }
+    }
+
+    /**
+     * Removes the custody arcs from the file and from the result of {@link #load}. Must precede any {@link #save}.
+     *
+     * @return false if the file could not be written, and still has them
+     */
+    boolean discardCustody() {
+        if (!(initialState instanceof SavedState saved)) {
+            return true;
+        }
+        SavedEvidence.Custody custody = saved.evidence().custody();
+        SavedState state = new SavedState(
+                saved.color(),
+                saved.entrySeed(),
+                saved.guards(),
+                saved.knownPeers(),
+                saved.sizeHistory(),
+                saved.bulletin(),
+                saved.pendingSeed(),
+                saved.confined(),
+                new SavedEvidence(
+                        saved.evidence().roster(),
+                        new SavedEvidence.Custody(
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                custody.retainedExtent(),
+                                false,
+                                custody.recentViews())));
+        initialState = state;
+        try {
+            writer.writeState(state);
+            return true;
+        } catch (IOException exception) {
+            LOG.warn("Cannot write {}: {}", file, exception.toString());
+            return false;
         }
     }
 

@@ -3,6 +3,8 @@ package org.zinder.zircon.node.runtime;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -72,9 +74,14 @@ public final class ZirconNode implements AutoCloseable {
                 ? new EmptyChunkStore(loop)
                 : resources.push(SqliteChunkStore.open(
                         layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
+        // Custody states that the node stores or lists every saved key of an arc ({@code no-false-not-found}).
+        if (chunkStore instanceof SqliteChunkStore store && store.hasLostChunks() && stateStore.discardCustody()) {
+            store.acknowledgeChunkLoss();
+        }
         diskHealth = chunkStore instanceof SqliteChunkStore store ? store::getHealth : () -> DiskHealth.HEALTHY;
         needsRestart = () -> files.needsReopen().getAsBoolean()
-                || (chunkStore instanceof SqliteChunkStore store && store.needsReopen());
+                || (chunkStore instanceof SqliteChunkStore store
+                        && (store.needsReopen() || isChunkStoreDeleted(layout)));
         transport = resources.push(bindTransport(config, invite, hooks, loop));
         if (config.mapsPort()) {
             resources.push(PortMapper.start(transport.getLocalAddress().getPort()));
@@ -227,8 +234,8 @@ public final class ZirconNode implements AutoCloseable {
     }
 
     /**
-     * Whether the node's disk has been mounted again, or has become writable since the start. The open files are then
-     * useless, so the caller should close this node and start another.
+     * Whether the node's disk has been mounted again, or has become writable since the start, or its chunks were deleted.
+     * The open files are then useless, so the caller should close this node and start another.
      */
     public boolean needsRestart() {
         return needsRestart.getAsBoolean();
@@ -246,6 +253,12 @@ public final class ZirconNode implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    /** An unmount leaves the store's mount point or symbolic link, or else removes the invite too. */
+    private static boolean isChunkStoreDeleted(DataDirectory layout) {
+        return Files.notExists(layout.getChunkStorePath(), LinkOption.NOFOLLOW_LINKS)
+                && Files.exists(layout.getInviteFile());
     }
 
     private void stopProtocol() {

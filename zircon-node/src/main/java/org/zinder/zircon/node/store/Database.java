@@ -1,9 +1,11 @@
 package org.zinder.zircon.node.store;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -11,6 +13,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.zinder.zircon.node.identity.LockableFile;
 
 /**
  * Keeps the slot file and the index consistent: runs transactions, rebuilds a corrupt index and shrinks the file to its
@@ -44,6 +47,16 @@ final class Database {
     private final DiskMonitor monitor;
     private final AtomicLong faultCount = new AtomicLong();
 
+    /** How often the store was found to be new, or to have lost slots. */
+    private final AtomicLong lossCount = new AtomicLong();
+
+    /** Whether the loss marker must be created before the index, which is the evidence of the loss, changes. */
+    private boolean needsLossMarker;
+
+    /** Whether the path of the slot file no longer leads to the open file, whose chunks may then end with the process. */
+    private volatile boolean isSlotFileDetached;
+
+    private @Nullable Object indexFileKey;
     private @Nullable ChunkIndex index;
     private boolean closed;
 
@@ -80,6 +93,22 @@ final class Database {
         this.quotaSlotCount = StoreLayout.getSlotLimit(quotaBytes);
         this.readers = readers;
         this.monitor = new DiskMonitor(directory, slots, nanoClock);
+        if (StoreLayout.isNewOrEmptied(directory) || Files.exists(directory.resolve(StoreLayout.LOSS_MARKER_NAME))) {
+            recordLoss();
+        }
+    }
+
+    long getLossCount() {
+        return lossCount.get();
+    }
+
+    synchronized void deleteLossMarker() {
+        needsLossMarker = false;
+        try {
+            Files.deleteIfExists(directory.resolve(StoreLayout.LOSS_MARKER_NAME));
+        } catch (IOException e) {
+            LOG.warn("Cannot delete {} in {}: {}", StoreLayout.LOSS_MARKER_NAME, directory, e.toString());
+        }
     }
 
     /** Whether the index is open and describes every record, so that a key that it lacks is absent. */
@@ -90,7 +119,7 @@ final class Database {
     /** Whether a key in the index can be counted as a replica. */
     boolean isReadable() {
         boolean isEverySlotUnreadable = usesOverlay && getChunkCount() == 0 && getQuarantinedSlotCount() > 0;
-        return monitor.getState() != DiskMonitor.State.UNREADABLE && !isEverySlotUnreadable;
+        return monitor.getState() != DiskMonitor.State.UNREADABLE && !isEverySlotUnreadable && !isSlotFileDetached;
     }
 
     /** Whether the disk blocks the writer, so that a further change would only wait. */
@@ -194,6 +223,7 @@ final class Database {
                 closeOverlayIfWritable();
             }
             ChunkIndex writer = index == null ? openIndex() : index;
+            checkOpenFiles();
             if (!complete) {
                 return indexRecords();
             }
@@ -220,6 +250,38 @@ final class Database {
         closed = true;
         closeIndex();
         slots.close();
+    }
+
+    private void recordLoss() {
+        needsLossMarker = true;
+        lossCount.incrementAndGet();
+    }
+
+    /** Detects files that were deleted, replaced or truncated while open. Writes to those still succeed. */
+    private void checkOpenFiles() throws IOException, SQLException {
+        if (isSlotFileDetached == slots.isAtPath()) {
+            isSlotFileDetached = !isSlotFileDetached;
+            recordFault();
+        }
+        if (isSlotFileDetached) {
+            monitor.onFailure(slots.createDetachedError());
+            return;
+        }
+        checkSlotFileLength();
+        Path indexFile = directory.resolve(StoreLayout.INDEX_FILE_NAME);
+        if (!usesOverlay
+                && (Files.notExists(indexFile)
+                        || Files.notExists(directory.resolve(StoreLayout.WAL_FILE_NAME))
+                        || !Objects.equals(indexFileKey, LockableFile.readFileKey(indexFile)))) {
+            throw SqlConnection.createCorruptionError("the open index or its log was deleted or replaced");
+        }
+    }
+
+    private void checkSlotFileLength() throws IOException, SQLException {
+        if (occupancy.slotCount() > slots.getSlotCount()) {
+            recordLoss();
+            throw SqlConnection.createCorruptionError("the index describes more slots than the file has");
+        }
     }
 
     /** Returns whether the next {@link #runMaintenance} will open an overlay in place of the index file. */
@@ -256,6 +318,10 @@ final class Database {
                     : IndexOverlay.openOverFile(directory);
         }
         slots.requireWritable();
+        if (needsLossMarker) {
+            StoreLayout.createLossMarker(directory);
+            needsLossMarker = false;
+        }
         if (isIndexFileCorrupt) {
             // SQLite reports a failed read as corruption, so only a disk that works may lose its index.
             slots.probeWrite(slots.getSlotCount());
@@ -273,9 +339,12 @@ final class Database {
                     opened.getSlotCount(),
                     opened.countFreeSlots(),
                     opened.getQuarantine().countSlots());
-            if (occupancy.slotCount() > slots.getSlotCount() || occupancy.getChunkCount() < 0) {
-                throw SqlConnection.createCorruptionError("the index describes more slots than the file has");
+            checkSlotFileLength();
+            if (occupancy.getChunkCount() < 0) {
+                throw SqlConnection.createCorruptionError("the index has more free and quarantined slots than slots");
             }
+            indexFileKey =
+                    usesOverlay ? null : LockableFile.readFileKey(directory.resolve(StoreLayout.INDEX_FILE_NAME));
             opened.checkCommitNumber();
             maxIndexedSlotCount = usesOverlay ? occupancy.slotCount() + IndexOverlay.MAX_ADDED_SLOTS : Long.MAX_VALUE;
             for (IndexReader reader : readers) {

@@ -6,8 +6,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Chunk;
@@ -28,11 +30,13 @@ class SlotFile implements Closeable {
     static final int RECORD_SIZE_BYTES = CHUNK_OFFSET + Chunk.SIZE_BYTES;
 
     private final Path directory;
+    private final @Nullable Object directoryKey;
     private final LockableFile file;
     private final FileChannel channel;
 
     SlotFile(Path directory) throws IOException {
         this.directory = directory;
+        this.directoryKey = LockableFile.readFileKey(directory);
         this.file = LockableFile.open(directory.resolve(StoreLayout.SLOT_FILE_NAME));
         this.channel = file.getChannel();
         try {
@@ -48,21 +52,35 @@ class SlotFile implements Closeable {
         }
     }
 
-    /** False after an unmount. Paths in the store's directory then lead to another file system than this file's. */
+    /** False after a deletion, or after an unmount, when paths in the store's directory lead to another file system. */
     boolean isAtPath() {
         return file.isAtPath();
     }
 
     boolean needsReopen() {
-        return file.needsReopen();
+        return file.needsReopen() || isDeleted();
+    }
+
+    /** An unmount removes the path too, but also changes or removes the directory. */
+    private boolean isDeleted() {
+        try {
+            return Files.notExists(directory.resolve(StoreLayout.SLOT_FILE_NAME))
+                    && Objects.equals(directoryKey, LockableFile.readFileKey(directory));
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Throws if the file is open for reading only, or no longer belongs to the index at the store's path. */
     void requireWritable() throws IOException {
         file.requireWritable();
         if (!isAtPath()) {
-            throw new IOException("the open " + StoreLayout.SLOT_FILE_NAME + " is no longer in " + directory);
+            throw createDetachedError();
         }
+    }
+
+    IOException createDetachedError() {
+        return new IOException("the open " + StoreLayout.SLOT_FILE_NAME + " is no longer in " + directory);
     }
 
     /**

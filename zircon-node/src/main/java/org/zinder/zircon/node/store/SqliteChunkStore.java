@@ -38,6 +38,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private final IndexReader scans;
     private final Database database;
     private final GroupCommitter committer;
+    private final long lossCountAtOpen;
     private final SummaryCache summaryCache = new SummaryCache();
     private volatile long lastMaintenanceNanos = System.nanoTime();
 
@@ -64,6 +65,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
                 break;
             }
         }
+        this.lossCountAtOpen = database.getLossCount();
     }
 
     /**
@@ -187,9 +189,25 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
         return database.getHealth();
     }
 
-    /** Whether the disk has been mounted again, so that only a new instance can use it. Accesses the file system. */
+    /**
+     * Whether the store was new or had lost slots when it was opened. Each later opening reports that too, until
+     * {@link #acknowledgeChunkLoss} is called.
+     */
+    public boolean hasLostChunks() {
+        return lossCountAtOpen > 0;
+    }
+
+    /** Call this once no durable state relies on the lost chunks. Blocks on the disk. */
+    public void acknowledgeChunkLoss() {
+        database.deleteLossMarker();
+    }
+
+    /**
+     * Whether the disk has been mounted again, or the slot file was deleted, replaced or truncated since the opening.
+     * Accesses the file system.
+     */
     public boolean needsReopen() {
-        return slots.needsReopen();
+        return slots.needsReopen() || database.getLossCount() > lossCountAtOpen;
     }
 
     /** Waits for the running commit. Queued and later operations fail. */

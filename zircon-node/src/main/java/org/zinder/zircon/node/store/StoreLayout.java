@@ -14,6 +14,7 @@ final class StoreLayout {
     static final String INDEX_FILE_NAME = "index-v1.sqlite";
     static final String WAL_FILE_NAME = INDEX_FILE_NAME + "-wal";
     static final String COMMIT_FILE_NAME = "index-v1.commit";
+    static final String LOSS_MARKER_NAME = "chunks-v1.lost";
 
     /** A record and its index entries, with B-tree pages half full. */
     static final long SLOT_COST_BYTES = SlotFile.RECORD_SIZE_BYTES + 188;
@@ -39,6 +40,18 @@ final class StoreLayout {
 
     static long getSlotLimit(long quotaBytes) {
         return Math.max(0, quotaBytes - FIXED_COST_BYTES) / SLOT_COST_BYTES;
+    }
+
+    /** Whether the slot file is empty, and no index confirms that it has always been. */
+    static boolean isNewOrEmptied(Path directory) {
+        return directory.resolve(SLOT_FILE_NAME).toFile().length() == 0
+                && (Files.notExists(directory.resolve(INDEX_FILE_NAME))
+                        || Files.exists(directory.resolve(COMMIT_FILE_NAME)));
+    }
+
+    static void createLossMarker(Path directory) throws IOException {
+        PrivateFiles.openForWriting(directory.resolve(LOSS_MARKER_NAME)).close();
+        PrivateFiles.syncDirectory(directory);
     }
 
     static void deleteIndex(Path directory) throws IOException {

@@ -132,6 +132,8 @@ final class Transaction {
         }
         if (needsSync) {
             slots.sync();
+            // An fsync of a deleted file succeeds.
+            slots.requireWritable();
         }
         index.commitTransaction(needsSync);
         return new Occupancy(slotCount, freeSlotCount + releasedSlots.size(), quarantinedSlotCount);

@@ -1,0 +1,195 @@
+package org.zinder.zircon.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.node.runtime.FullFileSystemTest.openStore;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.DatagramSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.RosterPhase;
+import org.zinder.zircon.core.model.SavedEvidence;
+import org.zinder.zircon.core.model.SizeHistory;
+import org.zinder.zircon.core.model.StampedChunk;
+import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.config.ConfigKey;
+import org.zinder.zircon.node.config.ConfigLoader;
+import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.store.SqliteChunkStore;
+
+/** A volunteer whose state.json has custody, and whose chunk store is damaged. */
+@DisabledOnOs(OS.WINDOWS)
+@Timeout(300)
+class LostChunkStoreTest {
+    private static final List<Arc> ARCS = List.of(new Arc(1, 2));
+    private static final SavedEvidence EVIDENCE = new SavedEvidence(
+            new SavedEvidence.Roster(RosterPhase.ESTABLISHED, 0, List.of(), List.of()),
+            new SavedEvidence.Custody(
+                    ARCS,
+                    ARCS,
+                    List.of(),
+                    List.of(),
+                    Extent.NONE,
+                    false,
+                    List.of(new SavedEvidence.ViewSnapshot(
+                            ARCS, List.of(List.of(1L), List.of(), List.of(), List.of())))));
+
+    private DatagramSocket silentSeed;
+    private DataDirectory layout;
+    private ConfigLoader loader;
+
+    @BeforeEach
+    void createDataDirectory(@TempDir Path root) throws IOException {
+        silentSeed = new DatagramSocket(Addresses.parse("127.0.0.1:0"));
+        Authority.createInMemory(List.of(Addresses.parse("127.0.0.1:" + silentSeed.getLocalPort())), 12)
+                .mintInvite(Role.VOLUNTEER)
+                .write(root.resolve("invite"));
+        layout = new DataDirectory(root.resolve("data"));
+        loader = new ConfigLoader(layout.path(), Map.of(ConfigKey.LISTEN, "127.0.0.1:0"));
+        ZirconNode.start(loader.load(root.resolve("invite")), loader).close();
+        saveCustody();
+    }
+
+    @AfterEach
+    void closeSeed() {
+        silentSeed.close();
+    }
+
+    /** With {@code crashes}, a process has opened the damaged store and ended before it saved its state. */
+    @ParameterizedTest
+    @CsvSource({
+        "deleted-directory, false",
+        "deleted-directory, true",
+        "deleted-slot-file, false",
+        "deleted-slot-file, true",
+        "truncated-slot-file, false",
+        "truncated-slot-file, true"
+    })
+    void nodeThatLostChunksStartsWithoutCustody(String damage, boolean crashes) throws IOException {
+        writeChunks(2);
+        damageStore(damage);
+        if (crashes) {
+            openStore(layout).close();
+        }
+
+        SavedEvidence evidence = loadEvidenceAtStart();
+        assertThat(evidence.custody().arcs()).isEmpty();
+        assertThat(evidence.custody().recentArcs()).isEmpty();
+        assertThat(evidence.custody().recentViews())
+                .isEqualTo(EVIDENCE.custody().recentViews());
+        assertThat(evidence.roster()).isEqualTo(EVIDENCE.roster());
+        assertThat(loadEvidenceAtStart().custody().arcs())
+                .as("at the second start")
+                .isEmpty();
+
+        saveCustody();
+        assertThat(loadEvidenceAtStart()).as("custody gained after the loss").isEqualTo(EVIDENCE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"none, 0", "none, 2", "deleted-index, 2"})
+    void nodeThatLostNoChunkKeepsItsCustody(String damage, int chunkCount) throws IOException {
+        writeChunks(chunkCount);
+        damageStore(damage);
+
+        assertThat(loadEvidenceAtStart()).isEqualTo(EVIDENCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted-directory", "deleted-slot-file"})
+    void runningNodeNeedsARestartAfterADeletion(String damage) throws IOException {
+        writeChunks(2);
+        try (ZirconNode node = ZirconNode.start(loader.load(null), loader)) {
+            assertThat(node.needsRestart()).isFalse();
+            damageStore(damage);
+            assertThat(node.needsRestart()).isTrue();
+        }
+        try (ZirconNode node = ZirconNode.start(loader.load(null), loader)) {
+            assertThat(node.needsRestart()).isFalse();
+        }
+    }
+
+    private void saveCustody() throws IOException {
+        SavedState state = FileStateStore.readState(layout.getStateFile());
+        FileStateStore.writeState(
+                layout.getStateFile(),
+                new SavedState(
+                        state.color(), null, List.of(), List.of(), SizeHistory.UNKNOWN, null, null, false, EVIDENCE));
+    }
+
+    /** Starts and stops the node, and returns the evidence that its protocol received. */
+    private SavedEvidence loadEvidenceAtStart() throws IOException {
+        AtomicReference<SavedState> state = new AtomicReference<>();
+        NodeHooks hooks = new NodeHooks(NodeHooks.NONE.datagramHandlers(), host -> {
+            state.set(host.stateStore().load());
+            return host;
+        });
+        try (NodeThreads threads = new NodeThreads(1)) {
+            ZirconNode.start(loader.load(null), threads, hooks).close();
+        }
+        return Objects.requireNonNull(state.get()).evidence();
+    }
+
+    private void writeChunks(int chunkCount) throws IOException {
+        try (SqliteChunkStore store = openStore(layout)) {
+            for (int index = 0; index < chunkCount; index++) {
+                StampedChunk chunk = new StampedChunk(
+                        Chunk.of(ByteBuffer.allocate(Chunk.SIZE_BYTES)
+                                .putInt(index)
+                                .array()),
+                        Opaque.of(new byte[StampedChunk.STAMP_SIZE_BYTES]));
+                assertThat(FullFileSystemTest.<Boolean>awaitResult(callback -> store.write(chunk, callback)))
+                        .isTrue();
+            }
+        }
+    }
+
+    private void damageStore(String damage) throws IOException {
+        Path directory = layout.getChunkStorePath();
+        Path slotFile = directory.resolve("chunks-v1.dat");
+        switch (damage) {
+            case "deleted-directory" -> {
+                // Without its slot file a running store creates no file that would keep the directory from being
+                // deleted.
+                Files.delete(slotFile);
+                try (Stream<Path> files = Files.list(directory)) {
+                    for (Path file : files.toList()) {
+                        Files.deleteIfExists(file);
+                    }
+                }
+                Files.delete(directory);
+            }
+            case "deleted-slot-file" -> Files.delete(slotFile);
+            case "deleted-index" -> Files.delete(directory.resolve("index-v1.sqlite"));
+            case "truncated-slot-file" -> {
+                try (RandomAccessFile file = new RandomAccessFile(slotFile.toFile(), "rw")) {
+                    file.setLength(file.length() / 2);
+                }
+            }
+            default -> assertThat(damage).isEqualTo("none");
+        }
+    }
+}
