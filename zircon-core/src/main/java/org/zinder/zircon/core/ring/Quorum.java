@@ -74,6 +74,7 @@ final class Quorum {
     private int epoch;
     private QuorumNotice notice;
     private boolean mayFound = true;
+    private boolean wasFounding;
     private boolean hasQuorum;
     private boolean sponsored;
     private boolean observedSizeTest;
@@ -254,8 +255,14 @@ final class Quorum {
                 .map(Peer::getQuorumNotice)
                 .filter(Objects::nonNull)
                 .toList();
+        wasFounding |= phase == RosterPhase.FOUNDING;
         setPhase(selectPhase(received));
-        int level = phase == RosterPhase.ESTABLISHED ? roster.computeLevel(observedSizeTest) : 0;
+        int level = switch (phase) {
+            case NEW, FOUNDING -> 0;
+            // The level tells a node that was too late to found from a wiped one.
+            case JOINING -> wasFounding ? 1 : 0;
+            case ESTABLISHED -> roster.computeLevel(observedSizeTest);
+        };
         int sponsorDistance = received.stream()
                 .mapToInt(QuorumNotice::sponsorDistance)
                 .sorted()
@@ -328,6 +335,7 @@ final class Quorum {
             dialing = false;
             dialBackoff.reset();
             roster.addRoutingPeers();
+            roster.recordPhases();
             roster.addUnreachableMembers(unreachableNodes.listContacts());
             if (phase != RosterPhase.ESTABLISHED || !roster.isStable()) {
                 tickAlarm.runWithin(TICK_INTERVAL);

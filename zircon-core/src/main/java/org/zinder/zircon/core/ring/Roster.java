@@ -49,6 +49,9 @@ final class Roster {
         /** Whether others have reached the member since this node last had its link. */
         boolean unreachable;
 
+        /** Whether this node has seen the member found or be established. That is assumed of a saved member. */
+        boolean hadRoster;
+
         int presentTickCount;
         int absentTickCount;
 
@@ -65,10 +68,23 @@ final class Roster {
             return heldPeer != null && heldPeer.isRoutable();
         }
 
+        @Nullable
+        QuorumNotice getNotice() {
+            return heldPeer != null && heldPeer.isOnRing() ? heldPeer.getQuorumNotice() : null;
+        }
+
         int getLevel() {
-            return heldPeer != null && heldPeer.isOnRing() && heldPeer.getQuorumNotice() instanceof QuorumNotice notice
-                    ? notice.level()
-                    : 0;
+            return getNotice() instanceof QuorumNotice notice ? notice.level() : 0;
+        }
+
+        /** An established member may have a newer roster, and one that is new again has been wiped. */
+        boolean objectsTo(int minLevel) {
+            return getNotice() instanceof QuorumNotice notice
+                    && switch (notice.phase()) {
+                        case NEW, JOINING -> hadRoster && notice.level() == 0;
+                        case FOUNDING -> false;
+                        case ESTABLISHED -> notice.level() < minLevel;
+                    };
         }
 
         void holdPeer(@Nullable Peer peer) {
@@ -88,6 +104,7 @@ final class Roster {
         this.peers = peers;
         saved.voters().forEach(contact -> entries.put(contact.id(), new Entry(contact, true)));
         saved.recentMembers().forEach(contact -> entries.put(contact.id(), new Entry(contact, false)));
+        entries.values().forEach(entry -> entry.hadRoster = true);
     }
 
     List<Contact> listMembers(boolean voter) {
@@ -128,6 +145,13 @@ final class Roster {
                 entry.holdPeer(peer);
                 changed = true;
             }
+        }
+    }
+
+    void recordPhases() {
+        for (Entry entry : entries.values()) {
+            entry.hadRoster |= entry.getNotice() instanceof QuorumNotice notice
+                    && (notice.phase() == RosterPhase.FOUNDING || notice.phase() == RosterPhase.ESTABLISHED);
         }
     }
 
@@ -257,14 +281,12 @@ final class Roster {
     }
 
     /**
-     * The linked members, except the established ones below {@code minLevel}, which may have a newer roster. They replace
-     * the voters of a roster that has none. Elsewhere, many returning nodes could take the quorum from the main part.
+     * All members replace the voters of a roster that has none. If they counted in other rosters too, many returning nodes
+     * could take the quorum from the main part.
      */
     private long countNonObjectors(int minLevel) {
-        return listLinkedPeers().stream()
-                .filter(peer -> !(peer.getQuorumNotice() instanceof QuorumNotice notice
-                        && notice.phase() == RosterPhase.ESTABLISHED
-                        && notice.level() < minLevel))
+        return entries.values().stream()
+                .filter(entry -> entry.isLinked() && !entry.objectsTo(minLevel))
                 .count();
     }
 

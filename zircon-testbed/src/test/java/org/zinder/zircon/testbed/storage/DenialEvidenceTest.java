@@ -163,6 +163,26 @@ class DenialEvidenceTest {
     }
 
     @Test
+    void wipedMembersGiveNoQuorumToNodesThatLeftDuringFounding() {
+        try (Archive archive = createArchive(0)) {
+            SimulatedNetwork network = archive.network;
+            List<SimulatedNode> founders = network.addNodes(16, Role.PUBLISHER);
+            network.runUntilReady(Duration.ofSeconds(20));
+            founders.subList(10, 16).forEach(SimulatedNode::stop);
+            network.runFor(SETTLE_TIME);
+            network.addNodes(18, Role.PUBLISHER);
+            network.runFor(SETTLE_TIME);
+            network.getRunningNodes().forEach(SimulatedNode::stop);
+            founders.subList(4, 7).forEach(SimulatedNode::wipeDisk);
+            founders.subList(10, 16).forEach(SimulatedNode::start);
+            founders.subList(0, 7).forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(network.getRunningNodes()).noneMatch(archive::insertChunk);
+        }
+    }
+
+    @Test
     void sideThatLosesNodesSlowlyAndSideThatGainsThemAreNeverBothAuthoritative() {
         try (Archive archive = createArchive(40)) {
             SimulatedNetwork network = archive.network;

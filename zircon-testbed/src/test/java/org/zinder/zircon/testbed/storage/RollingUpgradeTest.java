@@ -123,6 +123,15 @@ class RollingUpgradeTest {
     }
 
     @Test
+    void mostNodesCanFollowTheSeedsWhileThoseRestart() {
+        upgradeNodes(nodes.subList(0, 4), SETTLE_TIME);
+        nodes.subList(0, 4).forEach(SimulatedNode::restart);
+        upgradeNodes(nodes.subList(4, 20), Duration.ZERO);
+
+        assertOrdinaryWorkSucceeds();
+    }
+
+    @Test
     void lastNodesCanBeUpgradedAtOnce() {
         upgradeNodes(nodes.subList(0, 10), SETTLE_TIME);
         upgradeNodes(nodes.subList(10, 16), SETTLE_TIME);
