@@ -1,8 +1,10 @@
 package org.zinder.zircon.core.insert;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
@@ -40,7 +42,7 @@ final class InsertCoordinator {
     private NodeSet confirmed = NodeSet.EMPTY;
     private NodeSet full = NodeSet.EMPTY;
 
-    /** The nodes that have refused over a working link. They abstain on the key. */
+    /** The nodes that have responded with a refusal. They abstain on the key, which a silent node may not. */
     private NodeSet refusing = NodeSet.EMPTY;
 
     private boolean finished;
@@ -86,8 +88,7 @@ final class InsertCoordinator {
             asked = asked.with(recipients);
             pending = pending.with(recipients);
             lagging = lagging.with(recipients.intersect(suspected));
-            recipients.forEach(
-                    index -> client.request(view, index, query, STORE_TIMEOUT, answer -> onAnswer(index, answer)));
+            recipients.forEach(this::sendStore);
         }
         if (pending.isEmpty()) {
             finish();
@@ -106,15 +107,29 @@ final class InsertCoordinator {
         return placement.selectInsertRecipients(confirmed.with(pending.without(lagging)), asked);
     }
 
+    private void sendStore(int index) {
+        Consumer<Answer> onResponse = answer -> onAnswer(index, answer);
+        if (index == NeighborView.SELF_INDEX) {
+            client.request(view, index, query, STORE_TIMEOUT, onResponse);
+        } else {
+            view.getNeighbor(index)
+                    .request(query, TrafficClass.INSERT, STORE_TIMEOUT, onResponse, () -> onRequestEnded(index));
+        }
+    }
+
     private void onAnswer(int index, Answer answer) {
-        pending = pending.without(index);
         if (answer instanceof StorageAnswer.Stored) {
             confirmed = confirmed.with(index);
         } else if (answer instanceof Answer.NetworkFull) {
             full = full.with(index);
-        } else if (index == NeighborView.SELF_INDEX || !view.getNeighbor(index).isSuspected()) {
+        } else {
             refusing = refusing.with(index);
         }
+        onRequestEnded(index);
+    }
+
+    private void onRequestEnded(int index) {
+        pending = pending.without(index);
         if (!finished) {
             advance();
         }

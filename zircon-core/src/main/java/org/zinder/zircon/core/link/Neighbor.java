@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Answer;
+import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Member;
@@ -32,5 +33,14 @@ public interface Neighbor {
      * Calls back exactly once unless cancelled, never inside this call: with the answer, or with
      * {@link FetchResult#RETRY_LATER} on a timeout, a closed link or a full queue. The answer's type is not checked.
      */
-    Cancellable request(Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> callback);
+    default Cancellable request(Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> callback) {
+        return request(query, trafficClass, timeout, callback, () -> callback.accept(FetchResult.RETRY_LATER));
+    }
+
+    /**
+     * Passes only the node's own response to {@code onResponse}. Runs {@code onFailure} instead on a timeout, a closed
+     * link or a full queue, after which it is unknown whether the node has received {@code query}.
+     */
+    Cancellable request(
+            Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> onResponse, Runnable onFailure);
 }

@@ -252,8 +252,19 @@ public final class Peer implements Neighbor, Link.Listener {
     }
 
     @Override
-    public Cancellable request(Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> callback) {
-        PendingRequest request = addRequest(timeout, (answer, _) -> callback.accept(answer));
+    public Cancellable request(
+            Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> onResponse, Runnable onFailure) {
+        PendingRequest request = addRequest(timeout, new ResponseListener() {
+            @Override
+            public void onAnswer(Answer answer, boolean accepted) {
+                onResponse.accept(answer);
+            }
+
+            @Override
+            public void onFailure(boolean accepted) {
+                onFailure.run();
+            }
+        });
         boolean sent = send(new Message.Request(request.getRequestId(), query), trafficClass);
         request.failAfter(sent ? timeout.toNanos() : 0);
         return request;
@@ -346,7 +357,7 @@ public final class Peer implements Neighbor, Link.Listener {
         closed = true;
         table.handleClosed(this);
         if (pendingRequests != null) {
-            List.copyOf(pendingRequests.values()).forEach(request -> request.complete(FetchResult.RETRY_LATER));
+            List.copyOf(pendingRequests.values()).forEach(PendingRequest::fail);
         }
     }
 

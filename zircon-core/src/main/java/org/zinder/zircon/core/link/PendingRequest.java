@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.message.Answer;
-import org.zinder.zircon.core.message.FetchResult;
 
 /** A request that awaits its response, with the one timer that covers its acknowledgement and its timeout. */
 public final class PendingRequest implements Cancellable {
@@ -49,7 +48,7 @@ public final class PendingRequest implements Cancellable {
     }
 
     void failAfter(long delayNanos) {
-        timer = scheduler.schedule(Math.max(0, delayNanos), () -> complete(FetchResult.RETRY_LATER));
+        timer = scheduler.schedule(Math.max(0, delayNanos), this::fail);
     }
 
     void markAccepted() {
@@ -64,6 +63,13 @@ public final class PendingRequest implements Cancellable {
         if (!finished) {
             cancel();
             listener.onAnswer(answer, accepted);
+        }
+    }
+
+    void fail() {
+        if (!finished) {
+            cancel();
+            listener.onFailure(accepted);
         }
     }
 

@@ -1,7 +1,10 @@
 package org.zinder.zircon.core.storage;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.insert.StampAdmission;
 import org.zinder.zircon.core.message.Answer;
@@ -33,8 +36,11 @@ final class QueryHandler {
     private final Repair repair;
     private final StampAdmission stamps;
     private final Counters counters;
+
+    /** One entry for each open write. An insert may be acknowledged before a slow write ends. */
+    private final List<ChunkKey> openWriteKeys = new ArrayList<>(0);
+
     private int openReadCount;
-    private int openWriteCount;
 
     QueryHandler(Host host, ViewTracker views, Repair repair, StampAdmission stamps, Counters counters) {
         this.host = host;
@@ -52,13 +58,13 @@ final class QueryHandler {
             callback.accept(FetchResult.RETRY_LATER);
             return;
         }
-        if (openWriteCount >= MAX_OPEN_WRITES || getStoredKeyState(key) != KeyState.COMMITTED) {
+        if (openWriteKeys.size() >= MAX_OPEN_WRITES || getStoredKeyState(key) != KeyState.COMMITTED) {
             callback.accept(refuseInsert(key));
             return;
         }
-        openWriteCount++;
+        openWriteKeys.add(key);
         repair.writeChunk(stampedChunk, written -> {
-            openWriteCount--;
+            openWriteKeys.remove(key);
             callback.accept(written ? new StorageAnswer.Stored() : refuseInsert(key));
         });
     }
@@ -86,7 +92,7 @@ final class QueryHandler {
     void probeKey(ChunkKey key, Consumer<Answer> callback) {
         if (tryStartRead(callback)) {
             // A reconciliation may unlist a key that was pulled between the lookup and its callback.
-            KeyState missingState = repair.getMissingKeyState(key);
+            KeyState missingState = getMissingKeyState(key, key::equals);
             // Likewise, an eviction may end between them.
             KeyState storedState = getStoredKeyState(key);
             host.chunkStore().contains(key, stored -> {
@@ -137,15 +143,15 @@ final class QueryHandler {
         ChunkKey seriesKey = query.seriesKey();
         long knownLocation = seriesKey.getLocation() + SignedChunk.getStep(query.version());
         ChunkKey nextStepKey = new ChunkKey(knownLocation + 1, 0, seriesKey.word2(), seriesKey.word3());
+        Predicate<ChunkKey> isNewer =
+                key -> key.word1() > query.version() && key.equals(SignedChunk.getMemberKey(seriesKey, key.word1()));
         // As in probeKey, the state must hold both before and after the store's answer.
-        KeyState missingState = repair.getMissingKeyState(nextStepKey);
+        KeyState missingState = getMissingKeyState(nextStepKey, isNewer);
         Arc arc = Arc.between(knownLocation, seriesKey.getLocation() + SignedChunk.STEP_COUNT - 1);
         host.chunkStore().listKeys(arc, MAX_LISTED_SERIES_KEYS, keys -> {
             openReadCount--;
-            Optional<ChunkKey> newestKey = keys.reversed().stream()
-                    .filter(key -> key.word1() > query.version()
-                            && key.equals(SignedChunk.getMemberKey(seriesKey, key.word1())))
-                    .findFirst();
+            Optional<ChunkKey> newestKey =
+                    keys.reversed().stream().filter(isNewer).findFirst();
             if (newestKey.isPresent()) {
                 // A copy that cannot be read still shows that a newer chunk exists.
                 readChunk(
@@ -158,6 +164,12 @@ final class QueryHandler {
                         missingState == KeyState.DENIED ? repair.getMissingKeyState(nextStepKey) : missingState);
             }
         });
+    }
+
+    /** The node abstains instead of denying {@code key} while it writes a chunk whose key matches {@code isRequested}. */
+    private KeyState getMissingKeyState(ChunkKey key, Predicate<ChunkKey> isRequested) {
+        KeyState state = repair.getMissingKeyState(key);
+        return state == KeyState.DENIED && openWriteKeys.stream().anyMatch(isRequested) ? KeyState.UNKNOWN : state;
     }
 
     private boolean tryStartRead(Consumer<Answer> callback) {

@@ -33,7 +33,8 @@ public record FakeNeighbor(Member getMember) implements Neighbor {
     }
 
     @Override
-    public Cancellable request(Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> callback) {
+    public Cancellable request(
+            Query query, TrafficClass trafficClass, Duration timeout, Consumer<Answer> onResponse, Runnable onFailure) {
         throw new UnsupportedOperationException();
     }
 }
