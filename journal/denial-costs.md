@@ -1,0 +1,19 @@
+# What the evidence for denials costs an insert
+
+Release 0.2.0 (dd1113b) and b172c31 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC VM. b172c31 also has the other
+fixes of 0.3.0, so no difference can be attributed to one change. The VM's processors waited 1 to 359 s for their host in a run.
+
+    bin/zircon cluster up --dir DIR --nodes 60 --nodes-per-process 3 --path-cache 0 --profile reference --join-rate 4
+    bin/zircon bench preload --dir DIR --cold-chunks 300 --popular-chunks 20 --documents 0 --video-files 0
+    bin/zircon bench run --dir DIR --idle 1s --warm-up 20s --duration 60s --cold-rate 3 --zipf-rate 0 --insert-rate 5 \
+      --document-rate 0 --kill-fifth-at 30s
+
+| Measure | Samples per run | dd1113b | b172c31 |
+|---|---|---|---|
+| Insert p50 before the crash | 142 to 162 | 1.23, 1.33, 1.30 s | 1.28, 1.31, 1.29 s |
+| Insert p50 around and after it | 143 to 159 | 1.28, 1.36, 1.35 s | 1.53, 1.43, 1.39 s |
+| Slowest insert | | 10.1, 9.4, 8.7 s | 11.3, 11.1, 11.2 s |
+| Chunk p50 around and after the crash | 86 to 97 | 358, 385, 380 ms | 375, 390, 368 ms |
+| CPU time of the whole run | 1 | 491, 527, 501 s | 513, 560, 558 s |
+
+No request was refused or failed, and no answer was wrong.
