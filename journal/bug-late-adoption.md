@@ -13,7 +13,11 @@ the bulletin. That custody was current, so it had four votes and lifted the veto
 A node that finds the others established takes none for a bulletin, and only one vote for an upgrade. It needs that vote, since most
 of a network may be upgraded at once after its seeds.
 
-**Cost.** A late node denies keys only after its neighbors have passed it the custody.
+A second independent test killed a chunk's holders within 35 s of the bulletin. The nodes that took their ranks were still founding,
+and adopted the arc. A founder now leaves out the arcs that have been orphaned since it began to found.
+
+**Cost.** A late node denies keys only after its neighbors have passed it the custody. By reading, a bulletin that arrives before the
+links to lost nodes have timed out, about 16 s after the loss, may have to be repeated.
 
 **Tests.** `DenialEvidenceTest.nodesThatMissedAStatedNodeCountDoNotDenyALaterChunk` and
-`nodesThatUpgradeLateDoNotDenyAChunkThatWasSavedWithoutThem`.
+`nodesThatUpgradeLateDoNotDenyAChunkThatWasSavedWithoutThem`, and `chunkWhoseHoldersCrashRightAfterAStatedNodeCountIsNotDenied`.

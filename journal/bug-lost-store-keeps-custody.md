@@ -19,8 +19,7 @@ restarted. A missing index alone loses no chunk.
 **Cost.** One more optional file in the store, and one more save of the state after a loss. Such a node has no vote until its
 neighbors have passed it the custody again.
 
-**Limits.** These follow from reading, and none has been shown. The store does not notice that all of `chunks/` was replaced by an older
-copy, or that a partly truncated file has also lost its index. A node that is founding, as just after an upgrade, takes custody
-without a predecessor whatever its store holds.
+**Limits.** [Other losses go unnoticed](bug-damaged-store-keeps-custody.md). By reading, a node that is founding, as just after an upgrade,
+takes custody without a predecessor whatever its store holds.
 
 **Tests.** `LostChunkStoreTest`.

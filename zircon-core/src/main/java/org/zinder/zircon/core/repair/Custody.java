@@ -130,13 +130,16 @@ final class Custody {
         }
         viewHistory.update();
         currentArcs = currentArcs.without(viewHistory.findExposedOrphanedArcs(viewHistory.getViewLocations()));
+        // These arcs have lost their replicas since the founding began, so the stated node count does not cover them.
+        ArcSet orphanedArcs =
+                adopting || founding ? viewHistory.findOrphanedArcs().without(currentArcs) : ArcSet.EMPTY;
         if (founding && context.views().isAuthoritative()) {
-            heldArcs = replicaArcs;
-            recentArcs = replicaArcs;
+            heldArcs = replicaArcs.without(orphanedArcs);
+            recentArcs = heldArcs;
         }
         if ((adopting || founding) && !syncedArcs.isEmpty()) {
             adopting = false;
-            adoptArcs(syncedArcs);
+            adoptArcs(syncedArcs.without(orphanedArcs));
         }
     }
 

@@ -372,6 +372,45 @@ class DenialEvidenceTest {
     }
 
     @Test
+    void chunkWhoseHoldersCrashRightAfterAStatedNodeCountIsNotDenied() {
+        try (Archive archive = createArchive(48)) {
+            SimulatedNetwork network = archive.network;
+            archive.drawNode()
+                    .getProtocolNode()
+                    .offerBulletin(SimulatedCryptography.signBulletin(
+                            Bulletin.INITIAL.createSuccessor().withNodeCount(48)));
+            network.runFor(Duration.ofSeconds(2));
+            assertThat(archive.insertChunk(archive.drawNode())).isTrue();
+            List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
+            holders.forEach(SimulatedNode::stop);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 90)).doesNotContain(FetchResult.NOT_FOUND);
+
+            holders.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "held custody outlasts the loss of single chunks", withExceptions = AssertionError.class)
+    void holdersWithDamagedStoresDoNotDenyAChunkWhileItsIntactHoldersAreAbsent() {
+        try (Archive archive = createArchive(20)) {
+            archive.preloadChunks(1);
+            List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
+            holders.forEach(SimulatedNode::crash);
+            archive.network.runFor(SETTLE_TIME);
+            for (SimulatedNode node : holders.subList(0, 7)) {
+                // The backup is from before the only chunk was saved.
+                node.getChunkStore().wipeChunks();
+                node.start();
+            }
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 60)).doesNotContain(FetchResult.NOT_FOUND);
+        }
+    }
+
+    @Test
     void nodesThatUpgradeLateDoNotDenyAChunkThatWasSavedWithoutThem() {
         try (Archive archive = createArchive(48)) {
             SimulatedNetwork network = archive.network;
