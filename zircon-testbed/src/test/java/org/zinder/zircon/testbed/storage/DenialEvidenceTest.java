@@ -440,6 +440,26 @@ class DenialEvidenceTest {
     }
 
     @Test
+    @ExpectedToFail(value = "an arc has too few custodians left for a vote", withExceptions = AssertionError.class)
+    void everyArcDeniesAbsentKeysAfterAnOutageFromWhichAFifthNeverReturns() {
+        try (Archive archive = new Archive(1, 20, SimulatedNetwork::useSingleShard)) {
+            SimulatedNetwork network = archive.network;
+            network.runFor(Duration.ofSeconds(60));
+            archive.preloadChunks(200);
+            network.addNodes(24, Role.PUBLISHER);
+            network.runFor(Duration.ofSeconds(120));
+            network.getNodes().forEach(SimulatedNode::crash);
+            network.startGradually(network.getNodes().subList(0, 35));
+            network.runFor(Duration.ofSeconds(120));
+
+            assertThat(Stream.generate(() -> network.fetch(
+                                    archive.drawNode(), archive.createChunk().getKey()))
+                            .limit(200))
+                    .containsOnly(FetchResult.NOT_FOUND);
+        }
+    }
+
+    @Test
     void grownNetworkWorksAfterAnOutageFromWhichAFifthNeverReturns() {
         try (Archive archive = createArchive(32)) {
             SimulatedNetwork network = archive.network;
