@@ -16,8 +16,8 @@ of a network may be upgraded at once after its seeds.
 A second independent test killed a chunk's holders within 35 s of the bulletin. The nodes that took their ranks were still founding,
 and adopted the arc. A founder now leaves out the arcs that have been orphaned since it began to found.
 
-**Cost.** A late node denies keys only after its neighbors have passed it the custody. By reading, a bulletin that arrives before the
-links to lost nodes have timed out, about 16 s after the loss, may have to be repeated.
+**Cost.** A late node denies keys only after its neighbors have passed it the custody. A bulletin that arrives before the
+links to lost nodes have timed out [may have to be repeated](bug-early-node-count.md).
 
 **Tests.** `DenialEvidenceTest.nodesThatMissedAStatedNodeCountDoNotDenyALaterChunk` and
 `nodesThatUpgradeLateDoNotDenyAChunkThatWasSavedWithoutThem`, and `chunkWhoseHoldersCrashRightAfterAStatedNodeCountIsNotDenied`.

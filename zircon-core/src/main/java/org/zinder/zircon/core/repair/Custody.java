@@ -56,6 +56,8 @@ final class Custody {
         missingKeys.addLocations(saved.missingLocations());
         this.forgottenKeys = new ForgottenKeys(saved.holderGroups());
         this.adopting = saved.adopting();
+        // A restart continues the founding, so the keys and views that were saved since its start remain evidence.
+        this.founding = context.views().getRosterPhase() == RosterPhase.FOUNDING;
         this.viewHistory = new ViewHistory(context, saved.recentViews());
     }
 

@@ -56,6 +56,10 @@ class DenialEvidenceTest {
                         archive.network.fetch(node, archive.createChunk().getKey())));
     }
 
+    private static void offerBulletin(Archive archive, Bulletin bulletin) {
+        archive.drawNode().getProtocolNode().offerBulletin(SimulatedCryptography.signBulletin(bulletin));
+    }
+
     private static List<SimulatedNode> createNodes(SimulatedNetwork network, int count) {
         return Stream.generate(() -> network.createNode(Role.PUBLISHER))
                 .limit(count)
@@ -351,10 +355,7 @@ class DenialEvidenceTest {
             Chunk chunk = archive.createChunk();
             List<SimulatedNode> late = archive.listClosestNodes(chunk.getKey(), 1);
             late.forEach(SimulatedNode::stop);
-            archive.drawNode()
-                    .getProtocolNode()
-                    .offerBulletin(SimulatedCryptography.signBulletin(
-                            Bulletin.INITIAL.createSuccessor().withNodeCount(44)));
+            offerBulletin(archive, Bulletin.INITIAL.createSuccessor().withNodeCount(44));
             network.runFor(SETTLE_TIME);
             assertThat(network.insert(archive.drawNode(), chunk)).isTrue();
             archive.keys.add(chunk.getKey());
@@ -375,10 +376,7 @@ class DenialEvidenceTest {
     void chunkWhoseHoldersCrashRightAfterAStatedNodeCountIsNotDenied() {
         try (Archive archive = createArchive(48)) {
             SimulatedNetwork network = archive.network;
-            archive.drawNode()
-                    .getProtocolNode()
-                    .offerBulletin(SimulatedCryptography.signBulletin(
-                            Bulletin.INITIAL.createSuccessor().withNodeCount(48)));
+            offerBulletin(archive, Bulletin.INITIAL.createSuccessor().withNodeCount(48));
             network.runFor(Duration.ofSeconds(2));
             assertThat(archive.insertChunk(archive.drawNode())).isTrue();
             List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
@@ -388,6 +386,39 @@ class DenialEvidenceTest {
 
             holders.forEach(SimulatedNode::start);
             network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    void nodesThatRestartRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders() {
+        try (Archive archive = createArchive(40)) {
+            SimulatedNetwork network = archive.network;
+            offerBulletin(archive, Bulletin.INITIAL.createSuccessor().withNodeCount(40));
+            network.runFor(Duration.ofSeconds(5));
+            assertThat(archive.insertChunk(archive.drawNode())).isTrue();
+            List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
+            network.getNodes().forEach(SimulatedNode::crash);
+            network.getNodes().stream().filter(node -> !holders.contains(node)).forEach(SimulatedNode::start);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 90)).doesNotContain(FetchResult.NOT_FOUND);
+
+            holders.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "lost nodes enter the new roster until their links time out",
+            withExceptions = AssertionError.class)
+    void nodeCountThatIsStatedRightAfterALossRestoresTheNetwork() {
+        try (Archive archive = createArchive(40)) {
+            archive.network.getNodes().subList(20, 40).forEach(SimulatedNode::crash);
+            offerBulletin(archive, Bulletin.INITIAL.createSuccessor().withNodeCount(20));
+            archive.network.runFor(SETTLE_TIME.multipliedBy(2));
+
             assertOrdinaryWorkSucceeds(archive);
         }
     }
