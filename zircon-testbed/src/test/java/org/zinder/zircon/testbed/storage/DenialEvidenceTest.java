@@ -478,10 +478,10 @@ class DenialEvidenceTest {
             network.runFor(Duration.ofSeconds(60));
             archive.preloadChunks(200);
             network.addNodes(24, Role.PUBLISHER);
-            network.runFor(Duration.ofSeconds(120));
+            network.runFor(Duration.ofMinutes(2));
             network.getNodes().forEach(SimulatedNode::crash);
             network.startGradually(network.getNodes().subList(0, 35));
-            network.runFor(Duration.ofSeconds(120));
+            network.runFor(Duration.ofMinutes(2));
 
             assertThat(Stream.generate(() -> network.fetch(
                                     archive.drawNode(), archive.createChunk().getKey()))
