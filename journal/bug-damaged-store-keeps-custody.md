@@ -1,6 +1,6 @@
 # A node keeps its custody after it has lost single chunks
 
-**Found by** an independent test of [the fix for deleted stores](bug-lost-store-keeps-custody.md). It is open, and no fix has been tried.
+**Found by** an independent test of [the fix for deleted stores](bug-lost-store-keeps-custody.md). The second case below is open.
 
 **Symptom.** On 19 nodes, a chunk's 12 holders stopped. Seven returned without the chunk, and it got 404 until the other five were back.
 
@@ -11,10 +11,39 @@
 | The last slot cut off, and the index deleted | 2 of 2 |
 | The chunk's slot overwritten with zeros | 3 of 4 |
 
-**Cause.** Nothing in `state.json` identifies the store's contents, and a corrupt record ends only current custody. Seven nodes with held
+**Cause.** Nothing outside the store identified its contents, and a corrupt record ended only current custody. Seven nodes with held
 custody are a majority, and five absent ones are too few for the veto.
 
-**Possible fixes.** A commit number of the store, saved with the custody, would reveal the first and the third case. A corrupt key could
-stay listed until the replicas of its saved view have answered without it. A node cannot notice the second case by itself.
+**Fix for a restored or cut store.** After each commit that writes a record, the store copies its commit number and slot count to
+`chunks.watermark`, outside `chunks/`. A store that opens behind either is treated as a lost one. The kernel keeps that write after SIGKILL.
 
-**Test.** `DenialEvidenceTest.holdersWithDamagedStoresDoNotDenyAChunkWhileItsIntactHoldersAreAbsent`, expected to fail.
+**Fix for a corrupt record.** The store reports the key. If two of its replicas have left recently, or have not been in view since the
+node's start, the node lists the key until it has stored the chunk or compared its keys with all but one of them. The location is saved.
+
+On 19 processes, one run of each of the three cases gave 392 to 504 answers of 404 in 90 s before the fixes, and none after them.
+
+**Rejected.**
+
+- A commit number in `state.json`: that file is not saved after a commit, so SIGKILL would hide all chunks since its last change.
+- Listing a corrupt key until it is stored again: one `LISTED` prevents not-found, so `check` could never report a corrupt file as lost.
+- Doing so only if replicas are absent: a starting node reads its store before it has links. With all 12 holders back, and all
+  copies corrupt, 3 of 3 simulations did not settle on not-found.
+
+**Cost.** One more file, and one write without fsync for each commit. Seven restored holders leave their arcs with too few votes, as
+seven deleted stores do, so absent keys there get retry-later even after the other five are back. In one run, that was 31 of 76
+absent keys two minutes later. A listed corrupt key becomes an
+ordinary missing key after a restart, or beyond 4,096 of them. If no intact copy returns, it then gets retry-later until a bulletin
+states the node count.
+
+**Limits.**
+
+- A restore of the whole data directory restores the watermark too.
+- After a power loss, the watermark may lack the last seconds.
+- A copy that is restored without its index is noticed only if it has fewer slots.
+- A record that is found damaged while the index is rebuilt or the file compacted reports no key.
+- A node that finds the damage late may have forgotten the absent replicas: it keeps a replaced view for up to 70 s, and the views
+  that it started with until it stops.
+- A node does not pass a corrupt key to its successors before it has restarted.
+
+**Tests.** `LostChunkStoreTest`, `StoreWatermarkTest` and `CorruptChunkDenialTest`. For the open case,
+`DenialEvidenceTest.holdersWithDamagedStoresDoNotDenyAChunkWhileItsIntactHoldersAreAbsent` is expected to fail.

@@ -19,7 +19,7 @@ restarted. A missing index alone loses no chunk.
 **Cost.** One more optional file in the store, and one more save of the state after a loss. Such a node has no vote until its
 neighbors have passed it the custody again.
 
-**Limits.** [Other losses go unnoticed](bug-damaged-store-keeps-custody.md). By reading, a node that is founding, as just after an upgrade,
+**Limits.** [Other losses](bug-damaged-store-keeps-custody.md) need other evidence. By reading, a node that is founding, as just after an upgrade,
 takes custody without a predecessor whatever its store holds.
 
 **Tests.** `LostChunkStoreTest`.

@@ -50,6 +50,11 @@ public interface ChunkStore {
     /** Increases whenever the store loses or recovers a chunk by itself, or fails to answer a query. */
     long getFaultCount();
 
+    /** Returns the keys that {@link #read} has found damaged since the previous call, as far as a bounded queue held them. */
+    default List<ChunkKey> pollDamagedKeys() {
+        return List.of();
+    }
+
     /** False while writes and deletions fail because of the disk. The store probes the disk and recovers by itself. */
     default boolean isWritable() {
         return true;

@@ -82,7 +82,9 @@ final class Custody {
     }
 
     SavedEvidence.Custody createSnapshot(Extent retainedExtent, ListedKeys listedKeys) {
-        LocationList missing = LocationList.truncate(missingKeys.streamLocations(heldArcs), MAX_SAVED_LOCATION_COUNT);
+        LocationList missing = LocationList.truncate(
+                LongStream.concat(missingKeys.streamLocations(heldArcs), missingKeys.streamDamagedLocations(heldArcs)),
+                MAX_SAVED_LOCATION_COUNT);
         List<HolderGroup> groups = Stream.concat(
                         forgottenKeys.listGroups().stream(), listedKeys.listHolderGroups().stream())
                 .filter(group -> heldArcs.overlaps(group.arc()))

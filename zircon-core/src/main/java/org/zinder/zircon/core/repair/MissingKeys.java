@@ -1,19 +1,32 @@
 package org.zinder.zircon.core.repair;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
+import org.zinder.zircon.core.model.ChunkKey;
 
 /** The locations of saved keys whose holders are out of view, as after growth or in a partition. */
 final class MissingKeys {
     /** 8 MiB. */
     private static final int MAX_KEY_COUNT = 131_072;
+
+    /** Further damaged keys join {@link #locations}. */
+    private static final int MAX_DAMAGED_KEY_COUNT = 4096;
+
+    /** One absent node must not keep a chunk whose other copies are all damaged from being reported as lost. */
+    private static final int MIN_ABSENT_REPLICA_COUNT = 2;
+
+    /** For each key whose own copy was damaged, the replicas that were absent and have not been compared since. */
+    private final Map<Long, Set<Long>> absentReplicasByLocation = new HashMap<>(0);
 
     private final NavigableSet<Long> locations = new TreeSet<>();
     private LongSummaryStatistics droppedLocations = new LongSummaryStatistics();
@@ -24,11 +37,39 @@ final class MissingKeys {
     private Set<Long> earlierStoredLocations = Set.of();
 
     boolean contains(long location) {
-        return locations.contains(location);
+        return locations.contains(location) || absentReplicasByLocation.containsKey(location);
     }
 
     LongStream streamLocations(ArcSet arcs) {
         return locations.stream().mapToLong(Long::longValue).filter(arcs::contains);
+    }
+
+    /** These are saved but not passed on, since a successor would not know whose answers end the listing. */
+    LongStream streamDamagedLocations(ArcSet arcs) {
+        return absentReplicasByLocation.keySet().stream()
+                .mapToLong(Long::longValue)
+                .filter(arcs::contains);
+    }
+
+    /** Adds the {@code keys} that are in the arcs of several {@code absentReplicas}, and returns whether there are any. */
+    boolean addDamagedKeys(List<ChunkKey> keys, Map<Long, ArcSet> absentReplicas) {
+        boolean added = false;
+        for (ChunkKey key : keys) {
+            Set<Long> replicas = absentReplicas.entrySet().stream()
+                    .filter(entry -> entry.getValue().contains(key.getLocation()))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toCollection(HashSet::new));
+            if (replicas.size() < MIN_ABSENT_REPLICA_COUNT) {
+                continue;
+            }
+            added = true;
+            if (absentReplicasByLocation.size() < MAX_DAMAGED_KEY_COUNT) {
+                absentReplicasByLocation.put(key.getLocation(), replicas);
+            } else {
+                addLocation(key.getLocation());
+            }
+        }
+        return added;
     }
 
     void addLocations(List<Long> added) {
@@ -44,6 +85,7 @@ final class MissingKeys {
 
     void onKeyStored(long location) {
         locations.remove(location);
+        absentReplicasByLocation.remove(location);
         if (storedLocations.size() < MAX_KEY_COUNT) {
             storedLocations.add(location);
         }
@@ -60,12 +102,19 @@ final class MissingKeys {
                 .filter(location -> !reconciliation.getPlan().getListedKeys().isCorroborated(location))
                 .forEach(this::addLocation);
         locations.removeIf(reconciliation.getPlan().getListedKeys()::isCorroborated);
+        absentReplicasByLocation.forEach((location, replicas) -> {
+            if (comparedArcs.contains(location)) {
+                replicas.removeAll(comparedLocations);
+            }
+        });
+        absentReplicasByLocation.values().removeIf(replicas -> replicas.size() < MIN_ABSENT_REPLICA_COUNT);
         earlierStoredLocations = storedLocations;
         storedLocations = new HashSet<>(0);
     }
 
     void retainArcs(ArcSet arcs) {
         locations.removeIf(location -> !arcs.contains(location));
+        absentReplicasByLocation.keySet().removeIf(location -> !arcs.contains(location));
     }
 
     /** An arc that contains the keys that have exceeded the limit since the previous call. */

@@ -162,10 +162,21 @@ public final class Repair {
 
     /** Reconciles soon, and verifies the other chunks, if the store has lost chunks. */
     public void checkStoreFaults() {
+        recordDamagedKeys();
         if (context.getStore().getFaultCount() != observedFaultCount) {
             observedFaultCount = context.getStore().getFaultCount();
             scheduler.onStoreFault();
             scrubber.onStoreFault();
+        }
+    }
+
+    /** A chunk that the store has dropped stays listed if absent replicas may have it ({@code no-false-not-found}). */
+    public void recordDamagedKeys() {
+        List<ChunkKey> keys = context.getStore().pollDamagedKeys();
+        if (!keys.isEmpty()
+                && custody.getMissingKeys()
+                        .addDamagedKeys(keys, custody.getViewHistory().findAbsentReplicas())) {
+            updateCustody();
         }
     }
 

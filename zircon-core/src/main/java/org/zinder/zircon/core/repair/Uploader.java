@@ -38,6 +38,7 @@ public final class Uploader {
     private static final int MIN_UPLINK_BYTES_PER_SECOND = 10_000;
 
     private final RepairContext context;
+    private final Runnable missListener;
     private final boolean paced;
     private final List<Neighbor> pullSenders = new ArrayList<>(0);
     private final List<Neighbor> compareSenders = new ArrayList<>(0);
@@ -46,7 +47,9 @@ public final class Uploader {
     private long chunksSentAtNanos;
     private long listsSentAtNanos;
 
-    public Uploader(RepairContext context) {
+    /** {@code missListener} runs after each pull for which the store has no intact copy. */
+    public Uploader(RepairContext context, Runnable missListener) {
+        this.missListener = missListener;
         this.context = context;
         this.paced = context.policy() != RepairPolicy.NAIVE;
     }
@@ -98,6 +101,7 @@ public final class Uploader {
         StorageQuery.Pull pull = entry.pull();
         context.getStore().read(pull.key(), stored -> {
             if (stored == null) {
+                missListener.run();
                 entry.responder().respond(KeyState.UNKNOWN, TrafficClass.CONTROL);
                 completion.run();
                 return;

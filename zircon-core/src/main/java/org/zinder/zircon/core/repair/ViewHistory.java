@@ -3,8 +3,12 @@ package org.zinder.zircon.core.repair;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Arc;
@@ -27,6 +31,11 @@ final class ViewHistory {
     private static final int MAX_VIEW_COUNT = 24;
 
     private final RepairContext context;
+    private final List<ViewSnapshot> initialSnapshots;
+
+    /** The nodes of {@link #initialSnapshots} that have been in view since the start. */
+    private final Set<Long> returnedLocations = new HashSet<>(0);
+
     private final List<Entry> entries = new ArrayList<>();
     private long intactSinceNanos = Long.MAX_VALUE;
     private @Nullable NeighborView indexedView;
@@ -42,6 +51,7 @@ final class ViewHistory {
 
     ViewHistory(RepairContext context, List<ViewSnapshot> saved) {
         this.context = context;
+        this.initialSnapshots = saved;
         saved.forEach(
                 snapshot -> entries.add(new Entry(snapshot, ArcSet.EMPTY, context.getNanoTime() - MIN_SPACING_NANOS)));
     }
@@ -77,6 +87,16 @@ final class ViewHistory {
         return arcs;
     }
 
+    /** The replica arcs of each node that has left recently, or has not been in view since this node's start. */
+    Map<Long, ArcSet> findAbsentReplicas() {
+        Set<Long> viewLocations = getViewLocations();
+        return Stream.concat(
+                        entries.stream().map(entry -> findAbsentReplicas(entry.snapshot, viewLocations)),
+                        initialSnapshots.stream().map(snapshot -> findAbsentReplicas(snapshot, returnedLocations)))
+                .flatMap(arcsByLocation -> arcsByLocation.entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, ArcSet::union));
+    }
+
     /** Forgets the replaced views in {@code arcs}, whose keys are known to have custodians. */
     void removeArcs(ArcSet arcs) {
         for (int index = 0; index < entries.size() - 1; index++) {
@@ -89,6 +109,12 @@ final class ViewHistory {
     }
 
     void update() {
+        Set<Long> viewLocations = getViewLocations();
+        initialSnapshots.stream()
+                .flatMap(snapshot -> snapshot.locationsByColor().stream())
+                .flatMap(List::stream)
+                .filter(viewLocations::contains)
+                .forEach(returnedLocations::add);
         long nowNanos = context.getNanoTime();
         if (!context.views().isIntact()) {
             intactSinceNanos = Long.MAX_VALUE;
@@ -97,7 +123,6 @@ final class ViewHistory {
         intactSinceNanos = Math.min(intactSinceNanos, nowNanos);
         addEntry(createEntry(nowNanos));
         long expiryNanos = nowNanos - RETENTION_NANOS;
-        Set<Long> viewLocations = getViewLocations();
         for (int index = 0; index < entries.size() - 1; index++) {
             if (Math.max(intactSinceNanos, entries.get(index + 1).createdAtNanos) <= expiryNanos) {
                 Entry entry = entries.get(index);
@@ -155,13 +180,17 @@ final class ViewHistory {
         return context.getView().getReplicaCount() * 2 / 3;
     }
 
+    private List<ArcSet> listAbsentReplicaArcs(ViewSnapshot snapshot, Set<Long> presentLocations) {
+        return List.copyOf(findAbsentReplicas(snapshot, presentLocations).values());
+    }
+
     /**
      * For each absent node, the arcs in which it was among the k/4 closest of its color, whatever their radii. It counts only
      * where it would still be among the k/2 closest, since growth also takes live nodes out of the view.
      */
-    private List<ArcSet> listAbsentReplicaArcs(ViewSnapshot snapshot, Set<Long> presentLocations) {
+    private Map<Long, ArcSet> findAbsentReplicas(ViewSnapshot snapshot, Set<Long> presentLocations) {
         int rankCount = context.getView().getReplicaCount() / Color.COUNT;
-        List<ArcSet> absentArcs = new ArrayList<>();
+        Map<Long, ArcSet> absentArcs = new LinkedHashMap<>();
         for (Color color : Color.ALL) {
             List<Long> locations = snapshot.locationsByColor().get(color.getIndex());
             for (Long location : locations) {
@@ -172,7 +201,8 @@ final class ViewHistory {
                 if (snapshot.arcs().stream().anyMatch(replicaArc::overlaps)) {
                     Arc nearArc =
                             findClosestArc(getViewLocationsByColor().get(color.getIndex()), location, 2 * rankCount);
-                    absentArcs.add(
+                    absentArcs.put(
+                            location,
                             ArcSet.of(replicaArc).intersect(ArcSet.of(nearArc)).intersect(ArcSet.of(snapshot.arcs())));
                 }
             }

@@ -71,7 +71,7 @@ public final class Storage {
         this.views = new ViewTracker(host, settings, ring, peers, dialer, this::onViewChanged);
         RepairContext context = new RepairContext(host, settings.repairPolicy(), views, client, router, counters);
         this.repair = new Repair(context, savedCustody, saveListener);
-        this.uploader = new Uploader(context);
+        this.uploader = new Uploader(context, repair::recordDamagedKeys);
         this.handler = new QueryHandler(
                 host,
                 views,

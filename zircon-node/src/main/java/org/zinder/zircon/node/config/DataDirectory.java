@@ -103,6 +103,10 @@ public record DataDirectory(Path path) {
         return path.resolve("chunks");
     }
 
+    public Path getChunkWatermarkFile() {
+        return path.resolve("chunks.watermark");
+    }
+
     Path getVersionFile() {
         return path.resolve("format-version");
     }

@@ -73,7 +73,11 @@ public final class ZirconNode implements AutoCloseable {
         ChunkStore chunkStore = role == Role.READER
                 ? new EmptyChunkStore(loop)
                 : resources.push(SqliteChunkStore.open(
-                        layout.getChunkStorePath(), config.storageBytes(), threads.getDiskExecutor(), loop));
+                        layout.getChunkStorePath(),
+                        layout.getChunkWatermarkFile(),
+                        config.storageBytes(),
+                        threads.getDiskExecutor(),
+                        loop));
         // Custody states that the node stores or lists every saved key of an arc ({@code no-false-not-found}).
         if (chunkStore instanceof SqliteChunkStore store && store.hasLostChunks() && stateStore.discardCustody()) {
             store.acknowledgeChunkLoss();

@@ -45,6 +45,7 @@ final class ChunkIndex implements AutoCloseable {
     private final SqlConnection connection;
     private final boolean isDurable;
     private boolean closed;
+    private int commitNumber;
 
     /** False at first: a killed process can leave a transaction in the log that is visible but was never fsynced. */
     private boolean isLogSynced;
@@ -176,16 +177,37 @@ final class ChunkIndex implements AutoCloseable {
             connection.update("COMMIT");
             return;
         }
-        int commitNumber = readCommitNumber() + 1;
-        connection.executeOnce("PRAGMA user_version = " + commitNumber);
+        int nextNumber = readCommitNumber() + 1;
+        connection.executeOnce("PRAGMA user_version = " + nextNumber);
         connection.update("COMMIT");
+        commitNumber = nextNumber;
         new CommitNumberFile(directory).writeNumber(commitNumber);
     }
 
     /** An empty index passes, since all of its records will be indexed anyway. */
     void checkCommitNumber() throws SQLException {
-        if (getSlotCount() > 0 && new CommitNumberFile(directory).isAheadOf(readCommitNumber())) {
+        commitNumber = readCommitNumber();
+        if (getSlotCount() > 0 && new CommitNumberFile(directory).isAheadOf(commitNumber)) {
             throw SqlConnection.createCorruptionError("the index has lost commits of its write-ahead log");
+        }
+    }
+
+    /** Valid in the writer, after {@link #checkCommitNumber}. */
+    int getCommitNumber() {
+        return commitNumber;
+    }
+
+    /** Whether both this index and its {@link CommitNumberFile} precede {@code minNumber}. False for an empty index. */
+    boolean isStoreBehind(int minNumber) throws SQLException {
+        return getSlotCount() > 0
+                && minNumber - readCommitNumber() > 0
+                && !new CommitNumberFile(directory).isAheadOf(minNumber - 1);
+    }
+
+    void advanceCommitNumber(int minNumber) throws SQLException {
+        if (minNumber - commitNumber > 0) {
+            connection.executeOnce("PRAGMA user_version = " + minNumber);
+            commitNumber = minNumber;
         }
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinder.zircon.node.identity.LockableFile;
+import org.zinder.zircon.node.store.WatermarkFile.Watermark;
 
 /**
  * Keeps the slot file and the index consistent: runs transactions, rebuilds a corrupt index and shrinks the file to its
@@ -42,16 +43,19 @@ final class Database {
 
     private final Path directory;
     private final SlotFile slots;
+    private final WatermarkFile watermarkFile;
     private final long quotaSlotCount;
     private final List<IndexReader> readers;
     private final DiskMonitor monitor;
     private final AtomicLong faultCount = new AtomicLong();
 
-    /** How often the store was found to be new, or to have lost slots. */
+    /** How often the store was found to be new, or to have lost slots or commits. */
     private final AtomicLong lossCount = new AtomicLong();
 
     /** Whether the loss marker must be created before the index, which is the evidence of the loss, changes. */
     private boolean needsLossMarker;
+
+    private boolean isWatermarkChecked;
 
     /** Whether the path of the slot file no longer leads to the open file, whose chunks may then end with the process. */
     private volatile boolean isSlotFileDetached;
@@ -87,8 +91,15 @@ final class Database {
         void apply(Transaction transaction) throws IOException, SQLException;
     }
 
-    Database(Path directory, SlotFile slots, long quotaBytes, List<IndexReader> readers, LongSupplier nanoClock) {
+    Database(
+            Path directory,
+            WatermarkFile watermarkFile,
+            SlotFile slots,
+            long quotaBytes,
+            List<IndexReader> readers,
+            LongSupplier nanoClock) {
         this.directory = directory;
+        this.watermarkFile = watermarkFile;
         this.slots = slots;
         this.quotaSlotCount = StoreLayout.getSlotLimit(quotaBytes);
         this.readers = readers;
@@ -257,6 +268,27 @@ final class Database {
         lossCount.incrementAndGet();
     }
 
+    private void createLossMarkerIfNeeded() throws IOException {
+        if (needsLossMarker) {
+            StoreLayout.createLossMarker(directory);
+            needsLossMarker = false;
+        }
+    }
+
+    /** Detects a store that was truncated, or replaced by an earlier copy, while it was closed. */
+    private void checkWatermark(ChunkIndex opened, Watermark watermark) throws IOException, SQLException {
+        if (slots.getSlotCount() < watermark.slotCount() || opened.isStoreBehind(watermark.commitNumber())) {
+            LOG.warn("The chunk store in {} lacks chunks that this node has written to it", directory);
+            recordLoss();
+        }
+    }
+
+    private void writeWatermark(long slotCount, boolean needsSync) {
+        if (index != null && complete && !usesOverlay && !isSlotFileDetached) {
+            watermarkFile.writeWatermark(new Watermark(index.getCommitNumber(), slotCount), needsSync);
+        }
+    }
+
     /** Detects files that were deleted, replaced or truncated while open. Writes to those still succeed. */
     private void checkOpenFiles() throws IOException, SQLException {
         if (isSlotFileDetached == slots.isAtPath()) {
@@ -318,10 +350,7 @@ final class Database {
                     : IndexOverlay.openOverFile(directory);
         }
         slots.requireWritable();
-        if (needsLossMarker) {
-            StoreLayout.createLossMarker(directory);
-            needsLossMarker = false;
-        }
+        createLossMarkerIfNeeded();
         if (isIndexFileCorrupt) {
             // SQLite reports a failed read as corruption, so only a disk that works may lose its index.
             slots.probeWrite(slots.getSlotCount());
@@ -345,7 +374,17 @@ final class Database {
             }
             indexFileKey =
                     usesOverlay ? null : LockableFile.readFileKey(directory.resolve(StoreLayout.INDEX_FILE_NAME));
+            Watermark watermark = watermarkFile.readWatermark();
+            if (watermark != null && !isWatermarkChecked) {
+                checkWatermark(opened, watermark);
+            }
+            isWatermarkChecked = true;
             opened.checkCommitNumber();
+            if (watermark != null && !usesOverlay) {
+                createLossMarkerIfNeeded();
+                // A rebuilt or restored index continues the sequence, so that every earlier copy stays behind it.
+                opened.advanceCommitNumber(watermark.commitNumber());
+            }
             maxIndexedSlotCount = usesOverlay ? occupancy.slotCount() + IndexOverlay.MAX_ADDED_SLOTS : Long.MAX_VALUE;
             for (IndexReader reader : readers) {
                 reader.replaceIndex(usesOverlay ? opened : new ChunkIndex(directory));
@@ -378,6 +417,7 @@ final class Database {
         }
         if (endSlot == fileSlotCount) {
             complete = true;
+            writeWatermark(fileSlotCount, false);
             LOG.info("The chunk store holds {} chunks", getChunkCount());
         }
         return !complete || needsCompaction() || getQuarantinedSlotCount() > 0;
@@ -416,6 +456,8 @@ final class Database {
         long initialSlotCount = occupancy.slotCount();
         if (needsCompaction()) {
             long count = Math.min(occupancy.slotCount() - quotaSlotCount, MAX_CHANGES_PER_TRANSACTION);
+            // Otherwise a power loss could leave the truncated file below its watermark.
+            writeWatermark(initialSlotCount - count, true);
             runTransaction(transaction -> transaction.compactSlots(count));
             slots.truncate(occupancy.slotCount());
         }
@@ -445,6 +487,7 @@ final class Database {
             }
         }
         if (transaction.hasWrittenRecords()) {
+            writeWatermark(occupancy.slotCount(), false);
             monitor.onRecordsWritten();
             stepsPerReopen = STEPS_PER_PROBE;
         }

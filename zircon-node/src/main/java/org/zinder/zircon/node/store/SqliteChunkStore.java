@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     /** A rebuild of up to 128 MiB finishes inside {@link #open}. A longer one continues in the background. */
     private static final int MAX_STEPS_AT_OPEN = 64;
 
+    /** Further damaged keys are not reported until the next poll. */
+    private static final int MAX_DAMAGED_KEY_COUNT = 4096;
+
     private final SlotFile slots;
     private final Executor nodeThread;
     private final IndexReader lookups;
@@ -40,14 +45,12 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private final GroupCommitter committer;
     private final long lossCountAtOpen;
     private final SummaryCache summaryCache = new SummaryCache();
+    private final BlockingQueue<ChunkKey> damagedKeys = new LinkedBlockingQueue<>(MAX_DAMAGED_KEY_COUNT);
     private volatile long lastMaintenanceNanos = System.nanoTime();
-
-    SqliteChunkStore(Path directory, SlotFile slots, long quotaBytes, Executor ioExecutor, Executor nodeThread) {
-        this(directory, slots, quotaBytes, ioExecutor, nodeThread, System::nanoTime);
-    }
 
     SqliteChunkStore(
             Path directory,
+            @Nullable Path watermarkFile,
             SlotFile slots,
             long quotaBytes,
             Executor ioExecutor,
@@ -57,7 +60,8 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
         this.nodeThread = nodeThread;
         this.lookups = new IndexReader(ioExecutor, this::reportFailure);
         this.scans = new IndexReader(ioExecutor, this::reportFailure);
-        this.database = new Database(directory, slots, quotaBytes, List.of(lookups, scans), nanoClock);
+        this.database = new Database(
+                directory, new WatermarkFile(watermarkFile), slots, quotaBytes, List.of(lookups, scans), nanoClock);
         this.committer = new GroupCommitter(database, ioExecutor);
         for (int step = 0; database.runMaintenance(); step++) {
             if (step == MAX_STEPS_AT_OPEN) {
@@ -71,15 +75,24 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     /**
      * Opens or creates a store. A corrupt index, or a full or read-only disk, does not make this fail.
      *
+     * @param watermarkFile a file outside {@code directory}, in which the store records its commit number and slot count
      * @param quotaBytes the limit of the total size of the files in {@code directory}
      * @param ioExecutor runs blocking disk operations; reads pass commits only if it has several threads
      * @param nodeThread runs the callbacks
      */
-    public static SqliteChunkStore open(Path directory, long quotaBytes, Executor ioExecutor, Executor nodeThread)
+    public static SqliteChunkStore open(
+            Path directory, Path watermarkFile, long quotaBytes, Executor ioExecutor, Executor nodeThread)
             throws IOException {
         SqliteLibrary.load();
         StoreLayout.prepareDirectory(directory);
-        return new SqliteChunkStore(directory, new SlotFile(directory), quotaBytes, ioExecutor, nodeThread);
+        return new SqliteChunkStore(
+                directory,
+                watermarkFile,
+                new SlotFile(directory),
+                quotaBytes,
+                ioExecutor,
+                nodeThread,
+                System::nanoTime);
     }
 
     @Override
@@ -181,6 +194,13 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     }
 
     @Override
+    public List<ChunkKey> pollDamagedKeys() {
+        List<ChunkKey> keys = new ArrayList<>();
+        damagedKeys.drainTo(keys);
+        return keys;
+    }
+
+    @Override
     public boolean isWritable() {
         return database.isWritable();
     }
@@ -190,8 +210,8 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     }
 
     /**
-     * Whether the store was new or had lost slots when it was opened. Each later opening reports that too, until
-     * {@link #acknowledgeChunkLoss} is called.
+     * Whether the store was new or had lost slots or commits when it was opened. Each later opening reports that too,
+     * until {@link #acknowledgeChunkLoss} is called.
      */
     public boolean hasLostChunks() {
         return lossCountAtOpen > 0;
@@ -251,7 +271,11 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private void verifyInWriter(ChunkKey key, Consumer<@Nullable StampedChunk> callback, Runnable onFailure) {
         committer.submit(
                 transaction -> {
+                    int faultCount = transaction.getFaultCount();
                     StampedChunk stored = transaction.verifyChunk(key);
+                    if (stored == null && transaction.getFaultCount() > faultCount) {
+                        var _ = damagedKeys.offer(key);
+                    }
                     return () -> deliver(() -> callback.accept(stored));
                 },
                 onFailure);

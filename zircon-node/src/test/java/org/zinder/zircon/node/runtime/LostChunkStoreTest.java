@@ -86,7 +86,11 @@ class LostChunkStoreTest {
         "deleted-slot-file, false",
         "deleted-slot-file, true",
         "truncated-slot-file, false",
-        "truncated-slot-file, true"
+        "truncated-slot-file, true",
+        "truncated-slot-file-and-deleted-index, false",
+        "truncated-slot-file-and-deleted-index, true",
+        "restored-directory, false",
+        "restored-directory, true"
     })
     void nodeThatLostChunksStartsWithoutCustody(String damage, boolean crashes) throws IOException {
         writeChunks(2);
@@ -188,6 +192,21 @@ class LostChunkStoreTest {
                 try (RandomAccessFile file = new RandomAccessFile(slotFile.toFile(), "rw")) {
                     file.setLength(file.length() / 2);
                 }
+            }
+            case "truncated-slot-file-and-deleted-index" -> {
+                damageStore("truncated-slot-file");
+                damageStore("deleted-index");
+            }
+            case "restored-directory" -> {
+                Path backup = Files.createDirectory(directory.resolveSibling("backup"));
+                try (Stream<Path> files = Files.list(directory)) {
+                    for (Path file : files.toList()) {
+                        Files.copy(file, backup.resolve(file.getFileName()));
+                    }
+                }
+                writeChunks(3);
+                damageStore("deleted-directory");
+                Files.move(backup, directory);
             }
             default -> assertThat(damage).isEqualTo("none");
         }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,17 @@ class DeletedStoreFileTest {
         harness.runMaintenance(Database.STEPS_PER_PROBE);
         harness.assertHoldsExactly(CHUNKS);
         assertThat(harness.store.getHealth()).isEqualTo(DiskHealth.HEALTHY);
+    }
+
+    @Test
+    void readOfAZeroedSlotReportsItsKeyOnce() throws IOException {
+        Files.write(slotFile, new byte[SlotFile.RECORD_SIZE_BYTES], StandardOpenOption.WRITE);
+        CHUNKS.forEach(chunk -> harness.readChunk(chunk.getKey()));
+        assertThat(harness.readChunk(NEW_CHUNK.getKey())).isNull();
+
+        assertThat(harness.store.pollDamagedKeys())
+                .containsExactly(CHUNKS.getFirst().getKey());
+        assertThat(harness.store.pollDamagedKeys()).isEmpty();
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class MemoryChunkStore implements ChunkStore {
 
     private final ToLongFunction<ChunkKey> costFunction;
     private final Set<ChunkKey> corruptKeys = new HashSet<>(0);
+    private final List<ChunkKey> damagedKeys = new ArrayList<>(0);
     private long capacityBytes;
     private @Nullable Scheduler scheduler;
     /** The locations of {@link #chunks}, so that a search touches one array. */
@@ -50,6 +51,7 @@ public final class MemoryChunkStore implements ChunkStore {
     /** Runs later callbacks on {@code nodeScheduler}, which drops its tasks when the node crashes. */
     public void attach(Scheduler nodeScheduler) {
         scheduler = nodeScheduler;
+        damagedKeys.clear();
     }
 
     /** Stores a chunk without latency. Returns false if it does not fit. */
@@ -111,6 +113,9 @@ public final class MemoryChunkStore implements ChunkStore {
 
     /** Fault: the store detects that a chunk is corrupt, and drops it. */
     public void corruptChunk(ChunkKey key) {
+        if (hasChunk(key)) {
+            damagedKeys.add(key);
+        }
         removeChunk(key);
         faultCount++;
     }
@@ -199,6 +204,13 @@ public final class MemoryChunkStore implements ChunkStore {
     @Override
     public long getFaultCount() {
         return faultCount;
+    }
+
+    @Override
+    public List<ChunkKey> pollDamagedKeys() {
+        List<ChunkKey> keys = List.copyOf(damagedKeys);
+        damagedKeys.clear();
+        return keys;
     }
 
     @Override
