@@ -168,7 +168,7 @@ public final class BulletinIssuer {
         Bulletin content = authority.getBulletin().createSuccessor();
         boolean replacesStampKey = changes.replacesStampKey() || authority.needsNewStampKey();
         for (InviteRegistry.Entry entry : changes.revocations()) {
-            replacesStampKey |= entry.role() == Role.PUBLISHER && !content.isRevoked(entry.id());
+            replacesStampKey |= entry.mayHaveStampKey() && !content.isRevoked(entry.id());
             content = content.withRevocation(entry.id());
         }
         if (changes.nodeCount() instanceof Integer nodeCount) {

@@ -39,6 +39,17 @@ public final class InviteRegistry {
 
     /** One invite that the authority has minted. */
     public record Entry(NodeId id, Role role, String label) {
+        private static final String UNKNOWN_ROLE_SUFFIX = " (may be a publisher)";
+
+        /** A bulletin names a seed's id, but not its role. */
+        static Entry ofUnknownRole(NodeId id, String label) {
+            return new Entry(id, Role.VOLUNTEER, label + UNKNOWN_ROLE_SUFFIX);
+        }
+
+        boolean mayHaveStampKey() {
+            return role == Role.PUBLISHER || label.endsWith(UNKNOWN_ROLE_SUFFIX);
+        }
+
         public String getRoleName() {
             return role.name().toLowerCase(Locale.ROOT);
         }

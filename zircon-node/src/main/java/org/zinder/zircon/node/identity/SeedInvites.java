@@ -89,7 +89,7 @@ public final class SeedInvites {
         }
         for (Seed seed : authority.getBulletin().seeds()) {
             if (seed.identity() instanceof Seed.Identity identity) {
-                entries.add(new InviteRegistry.Entry(identity.id(), Role.VOLUNTEER, createLabel(seed.address())));
+                entries.add(InviteRegistry.Entry.ofUnknownRole(identity.id(), createLabel(seed.address())));
             }
         }
         return entries;

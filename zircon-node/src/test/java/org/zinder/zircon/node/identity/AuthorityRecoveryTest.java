@@ -147,6 +147,21 @@ class AuthorityRecoveryTest {
     }
 
     @Test
+    void revokingAPublisherSeedThatTheBackupLacksReplacesTheStampKey() throws IOException {
+        Path seedFile = Files.move(createPublisher(), seedInvites.getFile(NEW_SEED));
+        List<String> ids = List.of(Invite.read(seedFile).getMember().id().toString());
+        issueBulletin(ONLY_NEW_SEED);
+        Files.delete(seedFile);
+        Files.delete(directory.resolve("invites.tsv"));
+        assertThat(issueBulletin(NO_CHANGES).bulletin().content().stampKeys()).isEmpty();
+
+        assertThat(issuer.revokeInvites(ids, _ -> {}).bulletin().content().stampKeys())
+                .hasSize(1);
+        assertThat(issuer.revokeInvites(ids, _ -> {}).bulletin().content().stampKeys())
+                .hasSize(1);
+    }
+
+    @Test
     void onlyTheInviteOfANewSeedNamesTheFormerSeeds() throws IOException {
         issueBulletin(ONLY_NEW_SEED);
 
