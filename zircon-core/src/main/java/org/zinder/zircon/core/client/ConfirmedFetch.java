@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.client;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +22,9 @@ import org.zinder.zircon.core.request.RequestPlan;
  * hide a chunk ({@code no-false-not-found}).
  */
 final class ConfirmedFetch implements Cancellable {
+    /** The time for which two conclusive answers for a series key wait for the third. */
+    private static final Duration LAST_PATH_TIMEOUT = Duration.ofSeconds(2);
+
     private final Session session;
     private final PendingKey key;
     private final RequestGroup group;
@@ -66,12 +70,26 @@ final class ConfirmedFetch implements Cancellable {
         SeriesQuorum quorum = new SeriesQuorum(Color.COUNT - 1);
         for (Color color : Color.ALL) {
             startWithinColors(ColorSet.of(color), answer -> {
-                if (session.getRoutableColors().contains(color)
-                        && quorum.addAnswer(answer) instanceof FetchResult result) {
-                    cancel();
-                    callback.accept(result);
+                if (session.getRoutableColors().contains(color)) {
+                    quorum.addAnswer(answer);
+                    onSeriesAnswer(quorum);
                 }
             });
+        }
+    }
+
+    private void onSeriesAnswer(SeriesQuorum quorum) {
+        if (!(quorum.findResult() instanceof FetchResult result)) {
+            return;
+        }
+        Runnable completion = () -> {
+            cancel();
+            callback.accept(result);
+        };
+        if (quorum.hasPendingPath() && !(result instanceof FetchResult.RetryLater)) {
+            requests.add(session.getScheduler().schedule(LAST_PATH_TIMEOUT, completion));
+        } else {
+            completion.run();
         }
     }
 

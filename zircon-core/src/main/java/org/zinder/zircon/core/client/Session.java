@@ -88,6 +88,10 @@ final class Session implements ChunkSession {
         return client.getRoutableColors();
     }
 
+    Scheduler getScheduler() {
+        return client.host.scheduler();
+    }
+
     /** The exit color of a random usable tunnel. */
     Color drawExitColor() {
         List<Color> exitColors = client.pool.getTunnels().stream()

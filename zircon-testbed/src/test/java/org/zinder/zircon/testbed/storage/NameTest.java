@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
@@ -20,6 +21,7 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.name.Edition;
 import org.zinder.zircon.core.name.NameCipher;
 import org.zinder.zircon.core.name.NameKey;
@@ -33,6 +35,7 @@ import org.zinder.zircon.core.name.Series.Kind;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 import org.zinder.zircon.testbed.simulation.TrafficStatistics;
 
@@ -41,6 +44,15 @@ class NameTest {
     private static final NameKey KEY = NameKey.generate(new Random(1));
     private static final ChunkKey FIRST_SERIES_KEY =
             new NameCipher(KEY.getLink()).getSeriesKey(new Series(Kind.EDITIONS, 0));
+
+    private static final Interceptor REFUSING_INTERCEPTOR = new Interceptor() {
+        @Override
+        public Message onSend(Link link, Message message) {
+            return message instanceof Message.Response(int requestId, FetchResult.Found(SignedChunk _))
+                    ? new Message.Response(requestId, FetchResult.RETRY_LATER)
+                    : message;
+        }
+    };
 
     private static FileLink createContent(Archive archive) {
         return new FileLink(archive.createChunk().getKey(), new FileKey(0, 0, 0, 0));
@@ -149,6 +161,44 @@ class NameTest {
         }
     }
 
+    @Test
+    void twoColorsThatMissedAnEditionDoNotOutvoteTheThird() {
+        assertThat(resolveMissedEdition(Interceptor.NONE)).allMatch(NameTest::isSecondEdition);
+    }
+
+    @Test
+    @ExpectedToFail(value = "two conclusive answers suffice", withExceptions = AssertionError.class)
+    void twoColorsThatMissedAnEditionDoNotOutvoteAThirdThatRefuses() {
+        assertThat(resolveMissedEdition(REFUSING_INTERCEPTOR))
+                .allMatch(result -> isSecondEdition(result) || Failure.RETRY_LATER.equals(result));
+    }
+
+    private static boolean isSecondEdition(NameResult result) {
+        return result instanceof NameResult.Success success && success.record().getNumber() == 2;
+    }
+
+    /** While a partition heals in stages, the copies of two colors can be on nodes that their substitutes take for crashed. */
+    private static List<NameResult> resolveMissedEdition(Interceptor holderInterceptor) {
+        try (Archive archive = new Archive(1, 32)) {
+            publishEditions(archive, 1);
+            NameRecord second = new NameRecord(new Edition(2, createContent(archive)), 0);
+            StampedChunk chunk = SimulatedCryptography.stampChunk(KEY.signRecord(Kind.EDITIONS, second));
+            List<SimulatedNode> bridges = archive.network.getNodes().stream()
+                    .filter(node -> node.getMember().color().getIndex() >= 2)
+                    .toList();
+            for (SimulatedNode node : bridges) {
+                node.setHostWrapper(host -> HostTap.wrapHost(host, holderInterceptor));
+                node.restart();
+            }
+            archive.network.runFor(Duration.ofMinutes(2));
+            archive.listReplicaSet(FIRST_SERIES_KEY).stream()
+                    .filter(bridges::contains)
+                    .forEach(node -> node.getChunkStore().putChunk(chunk));
+
+            return resolveName(archive, bridges, 1);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"denies", "replays", "refuses"})
     void oneLyingCoordinatorCannotHideTheNewestEdition(String behavior) {
@@ -210,14 +260,7 @@ class NameTest {
         try (Archive archive = new Archive(seed, 48)) {
             NameResult newest = publishEditions(archive, 3);
             SimulatedNode liar = archive.listClosestNodes(FIRST_SERIES_KEY, 1).getFirst();
-            liar.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
-                @Override
-                public Message onSend(Link link, Message message) {
-                    return message instanceof Message.Response(int requestId, FetchResult.Found(SignedChunk _))
-                            ? new Message.Response(requestId, FetchResult.RETRY_LATER)
-                            : message;
-                }
-            }));
+            liar.setHostWrapper(host -> HostTap.wrapHost(host, REFUSING_INTERCEPTOR));
             liar.restart();
             archive.network.runFor(Duration.ofMinutes(2));
 
