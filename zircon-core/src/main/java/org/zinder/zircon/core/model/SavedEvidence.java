@@ -9,8 +9,10 @@ public record SavedEvidence(Roster roster, Custody custody) {
      *
      * @param epoch the latest {@link SizeHistory#epoch} that the node has applied
      * @param recentMembers the members that are no voters yet
+     * @param wasFounding whether the node has been in {@link RosterPhase#FOUNDING}, which a wiped one has not
      */
-    public record Roster(RosterPhase phase, int epoch, List<Contact> voters, List<Contact> recentMembers) {}
+    public record Roster(
+            RosterPhase phase, int epoch, List<Contact> voters, List<Contact> recentMembers, boolean wasFounding) {}
 
     /**
      * The arcs for which the node has received the right to deny keys.
@@ -45,7 +47,11 @@ public record SavedEvidence(Roster roster, Custody custody) {
         boolean upgraded = sizeHistory.peak() > 0;
         return new SavedEvidence(
                 new Roster(
-                        upgraded ? RosterPhase.FOUNDING : RosterPhase.NEW, sizeHistory.epoch(), List.of(), List.of()),
+                        upgraded ? RosterPhase.FOUNDING : RosterPhase.NEW,
+                        sizeHistory.epoch(),
+                        List.of(),
+                        List.of(),
+                        upgraded),
                 new Custody(List.of(), List.of(), List.of(), List.of(), Extent.NONE, upgraded, List.of()));
     }
 }

@@ -112,6 +112,7 @@ final class Quorum {
                 this::listSponsors, answered -> answered.size() >= SPONSOR_COUNT, new StorageQuery.ConfirmQuorum());
         this.phase = saved.phase();
         this.epoch = saved.epoch();
+        this.wasFounding = saved.wasFounding();
         this.notice = new QuorumNotice(phase, epoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
         this.updateAlarm = new Alarm(host.scheduler(), this::update);
         this.tickAlarm = new Alarm(host.scheduler(), this::advanceTick);
@@ -131,7 +132,7 @@ final class Quorum {
     }
 
     SavedEvidence.Roster getSavedRoster() {
-        return new SavedEvidence.Roster(phase, epoch, roster.listMembers(true), roster.listMembers(false));
+        return new SavedEvidence.Roster(phase, epoch, roster.listMembers(true), roster.listMembers(false), wasFounding);
     }
 
     /** The quorum rests on the size tests of many voters, so it outweighs an error of this node's own. */

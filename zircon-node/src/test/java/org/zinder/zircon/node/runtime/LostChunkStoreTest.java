@@ -46,7 +46,7 @@ import org.zinder.zircon.node.store.SqliteChunkStore;
 class LostChunkStoreTest {
     private static final List<Arc> ARCS = List.of(new Arc(1, 2));
     private static final SavedEvidence EVIDENCE = new SavedEvidence(
-            new SavedEvidence.Roster(RosterPhase.ESTABLISHED, 0, List.of(), List.of()),
+            new SavedEvidence.Roster(RosterPhase.ESTABLISHED, 0, List.of(), List.of(), false),
             new SavedEvidence.Custody(
                     ARCS,
                     ARCS,

@@ -33,7 +33,7 @@ class StoredEvidenceTest {
     void stateFileKeepsTheRosterAndTheCustody(@TempDir Path directory) throws IOException {
         SavedEvidence evidence = new SavedEvidence(
                 new SavedEvidence.Roster(
-                        RosterPhase.ESTABLISHED, 3, List.of(createContact(1)), List.of(createContact(2))),
+                        RosterPhase.ESTABLISHED, 3, List.of(createContact(1)), List.of(createContact(2)), true),
                 new SavedEvidence.Custody(
                         List.of(new Arc(-5, -9)),
                         List.of(new Arc(1, 2)),

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.message.FetchResult;
@@ -127,6 +128,25 @@ class RollingUpgradeTest {
         upgradeNodes(nodes.subList(0, 4), SETTLE_TIME);
         nodes.subList(0, 4).forEach(SimulatedNode::restart);
         upgradeNodes(nodes.subList(4, 20), Duration.ZERO);
+
+        assertOrdinaryWorkSucceeds();
+    }
+
+    @Test
+    void allNodesCanRestartRightAfterMostHaveFollowedTwoSeeds() {
+        upgradeNodes(nodes.subList(0, 2), SETTLE_TIME);
+        upgradeNodes(nodes.subList(2, 20), Duration.ofSeconds(5));
+        nodes.forEach(SimulatedNode::restart);
+
+        assertOrdinaryWorkSucceeds();
+    }
+
+    @Test
+    @ExpectedToFail(value = "joining nodes need two established sponsors", withExceptions = AssertionError.class)
+    void oneOfTwoSeedsCanLeaveRightAfterMostNodesHaveFollowedThem() {
+        upgradeNodes(nodes.subList(0, 2), SETTLE_TIME);
+        upgradeNodes(nodes.subList(2, 18), Duration.ofSeconds(5));
+        nodes.get(0).stop();
 
         assertOrdinaryWorkSucceeds();
     }
