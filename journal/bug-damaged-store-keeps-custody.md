@@ -24,6 +24,9 @@ On 19 processes, one run of each of the three cases gave 392 to 504 answers of 4
 
 **Rejected.**
 
+- For the restore of the whole directory, a veto at 5 absent replicas instead of 8. It passed that case, but failed
+  `grownNetworkWorksAfterAnOutageFromWhichAFifthNeverReturns`, and eight restored holders would still deny. A restored node has the
+  very state of one that stopped at the time of the backup, so only its neighbors could tell, from watermarks that they had saved for it.
 - A commit number in `state.json`: that file is not saved after a commit, so SIGKILL would hide all chunks since its last change.
 - Listing a corrupt key until it is stored again: one `LISTED` prevents not-found, so `check` could never report a corrupt file as lost.
 - Doing so only if replicas are absent: a starting node reads its store before it has links. With all 12 holders back, and all

@@ -60,6 +60,19 @@ class DenialEvidenceTest {
         archive.drawNode().getProtocolNode().offerBulletin(SimulatedCryptography.signBulletin(bulletin));
     }
 
+    private static void startWithoutEvidence(SimulatedNode node) {
+        SavedState state = Objects.requireNonNull(node.getStateStore().load());
+        node.getStateStore()
+                .save(new SavedState(
+                        state.color(),
+                        state.entrySeed(),
+                        state.guards(),
+                        state.knownPeers(),
+                        state.sizeHistory(),
+                        state.bulletin()));
+        node.start();
+    }
+
     private static List<SimulatedNode> createNodes(SimulatedNetwork network, int count) {
         return Stream.generate(() -> network.createNode(Role.PUBLISHER))
                 .limit(count)
@@ -453,20 +466,32 @@ class DenialEvidenceTest {
             archive.keys.add(chunk.getKey());
             archive.listHolders(chunk.getKey()).forEach(SimulatedNode::crash);
             network.runFor(SETTLE_TIME);
-            for (SimulatedNode node : late) {
-                SavedState state = Objects.requireNonNull(node.getStateStore().load());
-                node.getStateStore()
-                        .save(new SavedState(
-                                state.color(),
-                                state.entrySeed(),
-                                state.guards(),
-                                state.knownPeers(),
-                                state.sizeHistory(),
-                                state.bulletin()));
-                node.start();
-            }
+            late.forEach(DenialEvidenceTest::startWithoutEvidence);
 
             assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 90)).doesNotContain(FetchResult.NOT_FOUND);
+        }
+    }
+
+    /** The copies are far from their keys, as if the nodes in between had been full until the upgrade. */
+    @Test
+    @ExpectedToFail(
+            value = "upgraded nodes adopt arcs without the distant holders",
+            withExceptions = AssertionError.class)
+    void upgradeCausesNoDenialOfChunksOnDistantHolders() {
+        try (Archive archive = new Archive(1, 160, SimulatedNetwork::useSingleShard)) {
+            ChunkKey key = archive.createChunk().getKey();
+            List<SimulatedNode> holders = new ArrayList<>(archive.listClosestNodes(key, 27));
+            holders.removeAll(archive.listClosestNodes(key, 24));
+            archive.network.getNodes().forEach(SimulatedNode::stop);
+            for (int index = 0; index < 2000; index++) {
+                StampedChunk chunk = SimulatedCryptography.stampChunk(
+                        new SimulatedChunk(new ChunkKey(key.word0() + index, index, 0, 0)));
+                holders.forEach(node -> node.getChunkStore().putChunk(chunk));
+                archive.keys.add(chunk.getKey());
+            }
+            archive.network.getNodes().forEach(DenialEvidenceTest::startWithoutEvidence);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 20)).doesNotContain(FetchResult.NOT_FOUND);
         }
     }
 
