@@ -89,7 +89,7 @@ public final class SourceFilter {
         boolean isExcluded = false;
         for (Exclusion exclusion : exclusions) {
             if ((isDirectory || !exclusion.pattern().endsWith("/"))
-                    && listSpellings(path, relativePath, exclusion.glob()).anyMatch(exclusion.matcher()::matches)) {
+                    && listSpellings(path, relativePath, exclusion).anyMatch(exclusion.matcher()::matches)) {
                 unmatchedPatterns.remove(exclusion.pattern());
                 isExcluded = true;
             }
@@ -98,9 +98,12 @@ public final class SourceFilter {
     }
 
     /** A leading {@code *} stands for a name, and must not match the empty text before the root's slash. */
-    private static Stream<Path> listSpellings(Path path, String relativePath, String glob) {
+    private static Stream<Path> listSpellings(Path path, String relativePath, Exclusion exclusion) {
+        String glob = exclusion.glob();
+        // The glob lacks the pattern's "./", which makes it a path, so it must not be compared with the bare name.
+        String name = exclusion.pattern().startsWith("./") ? relativePath : String.valueOf(path.getFileName());
         boolean startsWithName = glob.startsWith("*") && !glob.startsWith("**");
-        return Stream.of(String.valueOf(path.getFileName()), relativePath, (startsWithName ? "" : "/") + relativePath)
+        return Stream.of(name, relativePath, (startsWithName ? "" : "/") + relativePath)
                 .map(text -> Path.of(Normalizer.normalize(text, Normalizer.Form.NFC)));
     }
 

@@ -46,6 +46,22 @@ class SourceFilterTest extends ClientFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "./notes.txt, notes.txt",
+        "./*.txt, notes.txt",
+        "./drafts/, drafts",
+        "./**/notes.txt, books/notes.txt|notes.txt"
+    })
+    void leadingDotSegmentAnchorsThePattern(String pattern, String expectedPaths) throws IOException {
+        createFiles("notes.txt", "books/notes.txt", "drafts/a.pdf", "books/drafts/b.pdf");
+        SourceFilter filter = new SourceFilter(false, List.of(pattern));
+
+        assertThat(new LocalSource(input, null, filter).getSkippedPaths().keySet())
+                .map(path -> input.relativize(path).toString())
+                .containsExactly(expectedPaths.split("\\|"));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "[a"})
     void invalidPatternIsRefused(String pattern) {
         assertThatIllegalArgumentException()
