@@ -139,7 +139,9 @@ final class WorkloadOptions {
                 phases,
                 killFifthAt,
                 churn.findChurn().orElse(null),
-                hotLink == null ? null : FileLink.parse(hotLink).toUri());
+                hotLink == null
+                        ? null
+                        : FileLink.parseWithoutPath(hotLink, "--hot-link").toUri());
     }
 
     private int computeCount(RequestKind kind, @Nullable Double explicitRate) {

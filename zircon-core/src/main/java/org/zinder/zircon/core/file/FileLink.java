@@ -78,6 +78,19 @@ public record FileLink(
         return LinkTarget.parse(text).link();
     }
 
+    /**
+     * As {@link #parse}, for input that must stand for the whole content.
+     *
+     * @throws IllegalArgumentException with {@code parameterName} in its message, if a path follows the id
+     */
+    public static FileLink parseWithoutPath(String text, String parameterName) {
+        LinkTarget target = LinkTarget.parse(text);
+        if (!target.path().isEmpty()) {
+            throw new IllegalArgumentException(parameterName + " must be a link without a path");
+        }
+        return target.link();
+    }
+
     /** {@code id} consists of ASCII letters and digits. */
     static boolean hasValidChecksum(String id) {
         if (id.length() != ID_LENGTH) {

@@ -75,7 +75,7 @@ final class CollectionEndpoints {
 
     /** {@code GET /v1/roots/{id}}. */
     void getRoot(Exchange exchange, String id) throws IOException {
-        try (Publication publication = files.open(FileLink.parse(id))) {
+        try (Publication publication = files.open(FileLink.parseWithoutPath(id, "id"))) {
             String root = publication
                     .findCollectionRoot()
                     .map(found -> Base64.getEncoder().encodeToString(found.encode()))

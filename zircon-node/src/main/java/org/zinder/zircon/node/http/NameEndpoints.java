@@ -48,7 +48,7 @@ final class NameEndpoints {
 
     /** {@code GET /v1/names/{id}}. */
     void resolveName(Exchange exchange, String id) throws IOException {
-        FileLink name = FileLink.parse(id);
+        FileLink name = FileLink.parseWithoutPath(id, "id");
         exchange.sendJson(HttpResponseStatus.OK, new EditionResponse(name, names.resolveName(name)));
     }
 
@@ -61,7 +61,7 @@ final class NameEndpoints {
         NameKey key = NameKeyFile.parse(request.key());
         Edition edition = names.publishEdition(new NamePublisher.Request(
                 key,
-                FileLink.parse(request.editionLink()),
+                FileLink.parseWithoutPath(request.editionLink(), "editionLink"),
                 parsePrecondition(request.previous()),
                 parseBaseNumber(request)));
         exchange.sendJson(HttpResponseStatus.CREATED, new EditionResponse(key.getLink(), edition));
@@ -74,14 +74,14 @@ final class NameEndpoints {
         if (request.previous() == null || request.previous().isEmpty()) {
             throw Problem.badRequest("previousEdition needs the link of that edition in previous");
         }
-        return new Edition(number, FileLink.parse(request.previous())).number();
+        return new Edition(number, FileLink.parseWithoutPath(request.previous(), "previous")).number();
     }
 
     private static NamePublisher.Precondition parsePrecondition(@Nullable String previous) {
         if (previous == null) {
             return _ -> true;
         }
-        FileLink expectedLink = previous.isEmpty() ? null : FileLink.parse(previous);
+        FileLink expectedLink = previous.isEmpty() ? null : FileLink.parseWithoutPath(previous, "previous");
         return link -> Objects.equals(link, expectedLink);
     }
 }

@@ -8,6 +8,7 @@ import static org.zinder.zircon.node.http.TestServer.assertProblem;
 import static org.zinder.zircon.node.http.TestServer.getHeader;
 import static org.zinder.zircon.node.http.TestServer.parseJson;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,27 @@ class NameEndpointsTest {
                             .body())
                     .asString(UTF_8)
                     .isEqualTo("second");
+        }
+    }
+
+    @Test
+    void linkWithAPathGets400AndPublishesNothing() throws Exception {
+        NameKey key = NameKey.generate(new Random(1));
+        String keyText = NameKeyFile.toText(key);
+        String namePath = "/v1/names/" + key.getLink().getId();
+        try (TestServer server = new TestServer()) {
+            String id = server.publishDirectory("private/a.txt", "public/b.txt");
+            for (Map<String, String> body : List.of(
+                    Map.of("key", keyText, "editionLink", id + "/public"),
+                    Map.of("key", keyText, "editionLink", id, "previous", id + "/public"))) {
+                assertProblem(server.postJson(API_TOKEN, "/v1/editions", body), 400);
+            }
+            assertProblem(server.get(namePath), 404);
+            assertProblem(server.get(namePath + "/public"), 400);
+            assertProblem(server.get("/v1/roots/" + id + "/public"), 400);
+            assertThat(server.postJson(API_TOKEN, "/v1/editions", Map.of("key", keyText, "editionLink", id + "/"))
+                            .statusCode())
+                    .isEqualTo(201);
         }
     }
 
