@@ -43,6 +43,16 @@ public final class FoldingAnalyzer implements TermAnalyzer {
     /** Typed in place of an apostrophe. In a query they separate words, since older indexes have only those parts. */
     private static final Pattern APOSTROPHE_SUBSTITUTES = Pattern.compile("[´＇′]");
 
+    /** NFKC turns some of these into letters or digits, which then join the adjacent word, as in {@code №12}. */
+    private static final Pattern SYMBOL = Pattern.compile("[\\p{So}\\p{Sc}]|\\p{No}+");
+
+    private static final Pattern SPACED_NUMERO_SIGN = Pattern.compile("№\\p{Zs}++(?=\\p{Nd})");
+    private static final String UNSPACED_LETTER = "[\\p{IsThai}\\p{IsLao}\\p{IsKhmer}\\p{IsMyanmar}&&\\P{Nd}]";
+
+    /** ICU finds no word boundary between a digit and a letter, even in a script that has no spaces. */
+    private static final Pattern UNSPACED_DIGIT_BOUNDARY =
+            Pattern.compile(UNSPACED_LETTER + "(?=\\p{Nd})|\\p{Nd}(?=" + UNSPACED_LETTER + ")");
+
     private static final Pattern WORD = Pattern.compile("[^\\s\\p{Z}\\p{P}\\p{S}\\p{Cc}]+");
     private static final Pattern JOINED_WORD = Pattern.compile("(?:" + JOINERS + "|[^\\s\\p{Z}\\p{P}\\p{S}\\p{Cc}])++");
     private static final int MAX_JOINED_PART_COUNT = 4;
@@ -81,8 +91,7 @@ public final class FoldingAnalyzer implements TermAnalyzer {
     /** The text with all joiners removed, with all as separators, and each run of the parts of a word with several. */
     private static Set<String> listSpellings(String text) {
         Set<String> spellings = new HashSet<>();
-        for (String variant :
-                new HashSet<>(List.of(text, APOSTROPHE_SUBSTITUTES.matcher(text).replaceAll("'")))) {
+        for (String variant : listVariants(text)) {
             spellings.add(JOINERS.matcher(variant).replaceAll(""));
             if (JOINERS.matcher(variant).find()) {
                 spellings.add(JOINERS.matcher(variant).replaceAll(" "));
@@ -93,6 +102,18 @@ public final class FoldingAnalyzer implements TermAnalyzer {
             }
         }
         return spellings;
+    }
+
+    /** The text, and its other readings of apostrophes and of the word boundaries at symbols and digits. */
+    private static List<String> listVariants(String text) {
+        String separated = UNSPACED_DIGIT_BOUNDARY
+                .matcher(SYMBOL.matcher(text).replaceAll(" $0 "))
+                .replaceAll("$0 ");
+        return Stream.of(text, separated, SPACED_NUMERO_SIGN.matcher(text).replaceAll("№"))
+                .flatMap(variant -> Stream.of(
+                        variant, APOSTROPHE_SUBSTITUTES.matcher(variant).replaceAll("'")))
+                .distinct()
+                .toList();
     }
 
     private static void addRuns(List<String> parts, Set<String> spellings) {

@@ -60,6 +60,17 @@ class FoldingAnalyzerTest {
             وثائق           | الوثائق.pdf
             الوزارة         | وزارة.pdf
             مكتبا*          | مكتبات.pdf
+            правда 12       | Правда №12 1974.pdf
+            правда № 12     | Правда №12 1974.pdf
+            правда №12      | Правда №12 1974.pdf
+            известия №13    | Известия № 13.pdf
+            acme            | Acme™ manual.pdf
+            acme™           | Acme™ manual.pdf
+            report          | Report².pdf
+            รายงาน          | รายงาน2563.pdf
+            2563            | รายงาน2563.pdf
+            2563            | รายงาน๒๕๖๓.pdf
+            รายงาน          | 2563รายงาน.pdf
             1974г           | scans/1974г.pdf
             quran           | The Qur’an’s history.pdf
             quran           | Qur´an.pdf

@@ -50,6 +50,18 @@ class OlderIndexTest {
         assertThat(searchPath("quran", "The Qur’an’s history.pdf")).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"№12", "№ 13", "Acme™", "รายงาน2563"})
+    void wordIsFoundAsWritten(String word) throws IOException {
+        assertThat(searchPath(word, word + ".pdf")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "0.2.0 indexed only the term no12", withExceptions = AssertionError.class)
+    void numberAfterANumeroSignIsFound() throws IOException {
+        assertThat(searchPath("12", "Правда №12.pdf")).hasSize(1);
+    }
+
     private static List<String> searchPath(String word, String path) throws IOException {
         MemoryPages pages = new MemoryPages();
         List<CollectionEntry> entries = List.of(new CollectionEntry(new FileEntry(path, 0, 0), null, Description.NONE));

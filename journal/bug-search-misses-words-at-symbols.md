@@ -1,0 +1,12 @@
+# Search missed words next to `№` and `™`, and Thai next to digits
+
+- **Found by:** an independent test of the clients.
+- **Symptom:** `12` did not find `Правда №12`, `№13` not `№ 13`, `acme` not `Acme™`, and `2563` not `รายงาน2563`.
+- **Cause:** NFKC ran before the split at symbols, which gave the terms `no12` and `acmetm`. ICU has no word boundary between a
+  Thai letter and a digit.
+- **Fix:** A document also gets the terms of its text with spaces at those positions, and without the space after `№`. Query
+  terms are unchanged, so an index of 0.2.0 matches what it matched.
+- **Cost:** About two more terms for each such word.
+- **Still open:** Files that 0.2.0 indexed lack the new terms until they change. `OlderIndexTest.numberAfterANumeroSignIsFound`
+  is expected to fail.
+- **Tests:** `FoldingAnalyzerTest.queryFindsTheNameThroughTheIndex` and `OlderIndexTest.wordIsFoundAsWritten`.
