@@ -20,6 +20,7 @@ import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.node.client.DirectoryClient;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.transfer.ParallelMapper;
+import org.zinder.zircon.node.transfer.PathResolver;
 
 /**
  * Turns links into entries that refer to their content. A directory gives one entry for each of its own. An instance
@@ -114,14 +115,19 @@ final class LinkImporter {
                                 || new FileLink.Summary(ContentKind.FILE, file.sizeBytes()).equals(source.summary())));
     }
 
-    /** Accepts another Unicode normalization of the path, but none of the other corrections of a pasted link. */
+    /**
+     * Accepts percent-encoding and another Unicode normalization of the path. The other corrections of a pasted link
+     * remove characters, and could irreversibly publish another file or a whole parent directory.
+     */
     private LinkTarget findNormalForm(LinkTarget target) throws IOException {
         String composed = Normalizer.normalize(target.path(), Normalizer.Form.NFC);
-        if (composed.equals(target.path()) && Normalizer.isNormalized(composed, Normalizer.Form.NFD)) {
+        if (!composed.contains("%")
+                && composed.equals(target.path())
+                && Normalizer.isNormalized(composed, Normalizer.Form.NFD)) {
             return target;
         }
         LinkTarget found = client.resolvePath(target);
-        return Normalizer.normalize(found.path(), Normalizer.Form.NFC).equals(composed) ? found : target;
+        return PathResolver.isEncodingOf(target.path(), found.path()) ? found : target;
     }
 
     /** An entry in a packed directory follows the listing, and one in a pack of this collection has a hash. */

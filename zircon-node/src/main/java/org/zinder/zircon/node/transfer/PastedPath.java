@@ -106,7 +106,7 @@ final class PastedPath {
                 && !rest.matches("(?is).*" + Pattern.quote(extension) + TRAILING_CHARACTER + "*");
     }
 
-    private static String decodePercent(String path) {
+    static String decodePercent(String path) {
         try {
             return URLDecoder.decode(path.replace("+", "%2B"), UTF_8);
         } catch (IllegalArgumentException notEncoded) {

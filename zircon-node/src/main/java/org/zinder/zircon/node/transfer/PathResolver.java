@@ -1,9 +1,11 @@
 package org.zinder.zircon.node.transfer;
 
 import java.io.IOException;
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.LinkTarget;
 
@@ -24,6 +26,13 @@ public final class PathResolver {
     /** {@code path} if {@code lookup} has it, and otherwise a spelling that differs only in Unicode normalization. */
     public static Optional<String> findNormalForm(PathLookup lookup, String path) throws IOException {
         return new PathResolver(lookup).findInAnyNormalForm(path);
+    }
+
+    /** Whether {@code pastedPath} differs from {@code path} at most in percent-encoding and Unicode normalization. */
+    public static boolean isEncodingOf(String pastedPath, String path) {
+        return Stream.of(pastedPath, PastedPath.decodePercent(pastedPath))
+                .map(text -> Normalizer.normalize(text, Normalizer.Form.NFC))
+                .anyMatch(Normalizer.normalize(path, Normalizer.Form.NFC)::equals);
     }
 
     /** Returns the target with its published path, or {@code pasted} itself if nothing matches it. */

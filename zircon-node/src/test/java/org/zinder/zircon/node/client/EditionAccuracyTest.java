@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.file.FileLink;
@@ -26,6 +27,7 @@ import org.zinder.zircon.core.name.NameKey;
 import org.zinder.zircon.node.collection.CatalogFile;
 import org.zinder.zircon.node.collection.CollectionPublisher;
 import org.zinder.zircon.node.collection.CollectionUpdate;
+import org.zinder.zircon.node.transfer.TransferException;
 
 /** An edition has exactly what its update names, and its report says so. */
 @Timeout(120)
@@ -141,6 +143,32 @@ class EditionAccuracyTest extends ClientFixture {
             assertThat(readFile(link, entry.getPath())).isEqualTo(entry.getPath());
         });
         assertThat(publishEdition(link, update).link()).isEqualTo(link);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a%20b.txt, a b.txt", "c%20d.txt, c%20d.txt", "Soci%C3%A9t%C3%A9.pdf, " + DECOMPOSED_NAME})
+    void addedPathIsPercentDecodedUnlessItExists(String path, String expectedPath) throws IOException {
+        createFiles("a b.txt", "c d.txt", "c%20d.txt", DECOMPOSED_NAME);
+        CollectionUpdate update = new CollectionUpdate()
+                .addLink("", new LinkTarget(uploadPath(input).link(), path));
+
+        FileLink link = publishEdition(null, update).link();
+
+        assertThat(listEntries(link)).map(CollectionEntry::getPath).containsExactly(expectedPath);
+        assertThat(readFile(link, expectedPath)).isEqualTo(expectedPath);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"my%20files/...", "my%20files/a.txt%20redacted", "my files/a.txt."})
+    void addedPathIsNeverShortened(String path) throws IOException {
+        createFiles("my files/a.txt");
+        CollectionUpdate update = new CollectionUpdate()
+                .addLink("", new LinkTarget(uploadPath(input).link(), path));
+
+        assertThatThrownBy(() -> publishEdition(null, update))
+                .isInstanceOfSatisfying(
+                        TransferException.class,
+                        e -> assertThat(e.getReason()).isEqualTo(TransferException.Reason.NOT_FOUND));
     }
 
     @ParameterizedTest
