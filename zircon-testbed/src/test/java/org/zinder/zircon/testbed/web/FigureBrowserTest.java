@@ -94,6 +94,20 @@ class FigureBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void xmlWithUpperCaseTagsIsShownWhole() throws IOException {
+        String page = """
+                <?xml version="1.0"?><HTML><BODY><P>one</P><P>10<SUP>2</SUP></P><SCRIPT>source</SCRIPT>
+                <IMG ID="figure" SRC="green.svg"/></BODY></HTML>""";
+        browser.openLink(publishTexts(Map.of("a.html", page, "green.svg", GREEN_SVG)) + "/a.html");
+        browser.waitForFrameText("102");
+        assertThat(browser.evaluateScript(
+                        "[...%s.querySelectorAll('p, sup')].map(element => element.textContent)".formatted(FRAME)))
+                .isEqualTo(List.of("one", "102", "2"));
+        browser.waitForScript(FRAME + ".getElementById('figure')?.naturalWidth === 70");
+        assertThat((String) browser.evaluateScript(FRAME + ".body.innerText")).doesNotContain("source");
+    }
+
+    @Test
     void malformedChapterIsShownWhole() throws IOException {
         String body = "<p>A&nbsp;<b/>b<br/><![CDATA[1 < 2]]></p><div style='display: none'/><p>Second paragraph</p>";
         openFile("book.epub", EpubFixture.createBook(3, createChapter(body), "<p>café</p>".getBytes(ISO_8859_1)));
