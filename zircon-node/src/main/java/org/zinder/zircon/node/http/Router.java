@@ -49,13 +49,24 @@ final class Router implements Handler {
         for (Route route : routes) {
             if (route.method().equals(method) && route.matchesPath(path)) {
                 String suffix = path.substring(route.path().length());
-                authenticator.runWithAccess(
-                        exchange, route.access(), _ -> route.handler().handle(exchange, suffix));
+                authenticator.runWithAccess(exchange, route.access(), _ -> {
+                    requireCompleteBody(exchange);
+                    route.handler().handle(exchange, suffix);
+                });
                 return;
             }
         }
         authenticator.requireAccess(exchange, Access.READ);
         throw createNoRouteProblem(exchange, path);
+    }
+
+    /** A handler would save a partial body as the whole content (RFC 9110, section 14.5). */
+    private static void requireCompleteBody(Exchange exchange) {
+        HttpMethod method = exchange.getMethod();
+        if ((method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT))
+                && exchange.getHeader(HttpHeaderNames.CONTENT_RANGE) != null) {
+            throw Problem.badRequest("the request header Content-Range is not supported; send the whole body");
+        }
     }
 
     private Problem createNoRouteProblem(Exchange exchange, String path) {

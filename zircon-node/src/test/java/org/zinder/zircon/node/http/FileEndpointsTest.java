@@ -48,6 +48,14 @@ class FileEndpointsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"POST, /v1/files", "PUT, /v1/chunks"})
+    void partialUploadGets400(String method, String path) throws Exception {
+        byte[] body = createBytes(32_768);
+        assertProblem(server.sendWithToken(API_TOKEN, method, path, body, "Content-Range", "bytes 0-32767/65536"), 400);
+        assertThat(server.send(method, path, body).statusCode()).isEqualTo(201);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1, 32_768, 9_000_001})
     void publishedFileIsFetchedUnchanged(int sizeBytes) throws Exception {
         byte[] bytes = createBytes(sizeBytes);
