@@ -1,13 +1,14 @@
-# A repeated publication wrote another edition
+# The manual said that a repeated publication changes nothing
 
-- **Found by:** an independent test of the clients.
-- **Symptom:** Three equal requests with `previousEdition` got editions 2, 3 and 4. The 65th got 503, since its base had left
-  the lineage.
-- **Cause:** A publisher that found its content in the current edition always took the next number, so that two equal rivals are
-  not acknowledged with the same one. That included a repeat.
-- **Fix:** Only a request that has competed for a number is a rival. One that finds its effect from the start makes the current
-  edition final and reports the original's, as it already did under a later edition.
-- **Cost:** Of two independent requests with the same key, base and content, the second gets the first one's number if it starts
-  after that edition is visible. No node can tell it from a repeat.
-- **Tests:** `repeatOfTheNewestRequestWritesNoEdition` in `PublicationOutcomeTest`.
-  `simultaneousEqualRequestsGetDifferentNumbers` keeps the rule for rivals.
+**Found by** an independent test of the clients.
+
+**Symptom.** Three identical `POST /v1/editions` got the editions 2, 3 and 4, all with the right content. The 65th got 503, since the
+original had left the 64 editions that a node reads.
+
+**Cause.** A node cannot tell a repeat from a rival with the same content and predecessor, and must not acknowledge a number twice.
+0.2.0 promised only that a repeat is no conflict. The stronger sentence came with a later fix, and was wrong.
+
+**Fix.** The manual states that the repeat takes the next number. A change that answered it with the original's number was undone:
+two independent publishers could then be acknowledged with one number.
+
+**Test.** `PublicationOutcomeTest` covers repeats and equal rivals.

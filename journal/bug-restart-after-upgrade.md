@@ -3,7 +3,7 @@
 **Found by** an independent test of the operator's tools. Its second case is open.
 
 **Symptom.** The two seeds of 20 nodes were upgraded, and 50 s later the other 18. If all restarted again within 35 s, they stayed
-`cut_off`. So did the 18 if one seed left in that time.
+`cut_off`. So did the 18 if one seed left in that time, in 1 of 4 runs.
 
 **Cause.** The 18 were still joining, with the seeds as their only sponsors. A node that joins after an upgrade advertises level 1, so that
 it [does not seem wiped](bug-roster-without-voters.md), but it forgot that at a restart. The seeds then had no majority.

@@ -25,8 +25,7 @@ import org.zinder.zircon.core.name.Series.Kind;
  * other, and backs off. At most one succeeds with each number, and every later edition builds on that one.
  *
  * <p>An attempt that backs off may have written its edition. The next one therefore looks for it in the lineage of the
- * current edition, and reports its effect, or a conflict, only once that lineage is final. A request that finds its
- * effect there from the start is a repeat, and succeeds with the original's edition.
+ * current edition, and reports its effect, or a conflict, only once that lineage is final.
  */
 public final class NamePublisher {
     /** Longer than a publisher needs from its claim to its acknowledgement, on links with 100 ms round trips. */
@@ -38,9 +37,6 @@ public final class NamePublisher {
     private final PublicationEffect effect;
     private @Nullable NameRecord previous;
     private @Nullable ClaimId observedClaim;
-
-    /** Whether an attempt has found the request without effect, and so has competed for an edition number. */
-    private boolean isNewRequest;
 
     private record ClaimId(long editionNumber, long version) {}
 
@@ -152,12 +148,10 @@ public final class NamePublisher {
 
         private void onLineage(List<NameRecord> lineage, int provenCount) {
             if (effect.findEffectiveRecord(lineage) instanceof NameRecord record) {
-                boolean isProven = lineage.indexOf(record) < provenCount;
-                if ((isNewRequest || !isProven)
-                        && request.content().equals(lineage.getFirst().edition().link())) {
+                if (request.content().equals(lineage.getFirst().edition().link())) {
                     // An equal rival may have got the number of that edition.
                     claimNextNumber(request.content());
-                } else if (isProven) {
+                } else if (lineage.indexOf(record) < provenCount) {
                     finalizeLineage(lineage.getFirst(), new NameResult.Success(record));
                 } else {
                     callback.accept(Failure.LINEAGE_UNKNOWN);
@@ -188,7 +182,6 @@ public final class NamePublisher {
         }
 
         private void claimNextNumber(FileLink content) {
-            isNewRequest |= finalOutcome == null;
             Edition edition = new Edition(previous == null ? 1 : previous.getNumber() + 1, content);
             fetchVersion(Kind.CLAIMS, edition.number(), version -> {
                 long claimCount = Math.min(SignedChunk.getStep(version) + 1, SignedChunk.STEP_COUNT - 1);

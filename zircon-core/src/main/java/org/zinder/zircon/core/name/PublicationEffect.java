@@ -43,7 +43,7 @@ final class PublicationEffect {
 
     /** Whether the edition at {@code baseIndex} may be the effect of a request that publishes its base's content again. */
     private boolean mayRepeatBase(List<NameRecord> lineage, int baseIndex) {
-        return baseIndex >= 0
+        return baseIndex > 0
                 && baseIndex < lineage.size()
                 && getLink(lineage.get(baseIndex)).equals(request.content());
     }

@@ -238,34 +238,6 @@ class PublicationOutcomeTest {
         assertThat(resolveValue()).isEqualTo(3);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 2", "1, 2", "1, 1"})
-    void repeatOfTheNewestRequestWritesNoEdition(long baseNumber, long value) {
-        runPublisher(createPublisher(0, 1));
-
-        for (int index = 0; index <= LineageReader.MAX_EDITION_COUNT; index++) {
-            assertThat(getEdition(runPublisher(createPublisher(1, baseNumber, value))))
-                    .isEqualTo(new Edition(2, createContent(value)));
-        }
-        assertThat(getEdition(runPublisher(createPublisher(value, 9))).number()).isEqualTo(3);
-    }
-
-    @Test
-    void simultaneousEqualRequestsGetDifferentNumbers() {
-        runPublisher(createPublisher(0, 1));
-        List<NameResult> results = new ArrayList<>();
-
-        runAttempts(createPublisher(1, 1, 2), 50, results::add);
-        runAttempts(createPublisher(1, 1, 2), 50, results::add);
-        // In lockstep, both resolve the base. A request that first resolves the new edition is a repeat.
-        network.runRounds();
-
-        assertThat(results)
-                .map(result -> getEdition(result).number())
-                .hasSize(2)
-                .doesNotHaveDuplicates();
-    }
-
     @Test
     void editionThatRepeatsTheBaseIsNoConflict() {
         runPublisher(createPublisher(0, 1));
