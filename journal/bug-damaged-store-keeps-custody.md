@@ -17,8 +17,10 @@ custody are a majority, and five absent ones are too few for the veto.
 **Fix for a restored or cut store.** After each commit that writes a record, the store copies its commit number and slot count to
 `chunks.watermark`, outside `chunks/`. A store that opens behind either is treated as a lost one. The kernel keeps that write after SIGKILL.
 
-**Fix for a corrupt record.** The store reports the key. If two of its replicas have left recently, or have not been in view since the
-node's start, the node lists the key until it has stored the chunk or compared its keys with all but one of them. The location is saved.
+**Fix for a corrupt record.** The store reports the key. The node lists it until it has stored the chunk, or compared its keys with all
+but one of the replicas of its recent views and of those that have not been in view since its start. The location is saved.
+The first fix counted only replicas that were out of view. A second independent test read the chunk right after the intact holders had
+crashed, before their links timed out: 404 of 476 fetches got not-found, and 401 of 490 resolves an older edition.
 
 On 19 processes, one run of each of the three cases gave 392 to 504 answers of 404 in 90 s before the fixes, and none after them.
 

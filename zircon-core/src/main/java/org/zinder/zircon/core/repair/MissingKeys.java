@@ -25,7 +25,7 @@ final class MissingKeys {
     /** One absent node must not keep a chunk whose other copies are all damaged from being reported as lost. */
     private static final int MIN_ABSENT_REPLICA_COUNT = 2;
 
-    /** For each key whose own copy was damaged, the replicas that were absent and have not been compared since. */
+    /** For each key whose own copy was damaged, the replicas that count as absent until they have been compared. */
     private final Map<Long, Set<Long>> absentReplicasByLocation = new HashMap<>(0);
 
     private final NavigableSet<Long> locations = new TreeSet<>();

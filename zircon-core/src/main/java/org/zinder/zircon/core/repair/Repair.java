@@ -170,12 +170,12 @@ public final class Repair {
         }
     }
 
-    /** A chunk that the store has dropped stays listed if absent replicas may have it ({@code no-false-not-found}). */
+    /** A chunk that the store has dropped stays listed while other replicas may have it ({@code no-false-not-found}). */
     public void recordDamagedKeys() {
         List<ChunkKey> keys = context.getStore().pollDamagedKeys();
         if (!keys.isEmpty()
                 && custody.getMissingKeys()
-                        .addDamagedKeys(keys, custody.getViewHistory().findAbsentReplicas())) {
+                        .addDamagedKeys(keys, custody.getViewHistory().findRecentReplicas())) {
             updateCustody();
         }
     }

@@ -87,11 +87,14 @@ final class ViewHistory {
         return arcs;
     }
 
-    /** The replica arcs of each node that has left recently, or has not been in view since this node's start. */
-    Map<Long, ArcSet> findAbsentReplicas() {
-        Set<Long> viewLocations = getViewLocations();
+    /**
+     * The replica arcs of each other node of the recent views, and of each that has not been in view since this node's start.
+     * A node in the current view counts too, since its link outlasts a crash.
+     */
+    Map<Long, ArcSet> findRecentReplicas() {
+        Set<Long> ownLocation = Set.of(context.getView().getSelf().getLocation());
         return Stream.concat(
-                        entries.stream().map(entry -> findAbsentReplicas(entry.snapshot, viewLocations)),
+                        entries.stream().map(entry -> findAbsentReplicas(entry.snapshot, ownLocation)),
                         initialSnapshots.stream().map(snapshot -> findAbsentReplicas(snapshot, returnedLocations)))
                 .flatMap(arcsByLocation -> arcsByLocation.entrySet().stream())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, ArcSet::union));

@@ -42,6 +42,20 @@ class CorruptChunkDenialTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void corruptChunkIsNotDeniedIfItIsReadRightAfterItsIntactHoldersCrash(long seed) {
+        try (Archive archive = new Archive(seed, 20)) {
+            archive.network.runFor(SETTLE_TIME);
+            archive.preloadChunks(1);
+            List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
+            holders.subList(0, 7).forEach(node -> node.getChunkStore().corruptSlot(archive.keys.getFirst()));
+            holders.subList(7, 12).forEach(SimulatedNode::crash);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 90)).containsOnly(FetchResult.RETRY_LATER);
+        }
+    }
+
     /** Crashes the holders of a new chunk, starts the first {@code corruptCount} with a corrupt copy, and returns all. */
     private static List<SimulatedNode> restartHoldersWithCorruptCopies(Archive archive, int corruptCount) {
         archive.network.runFor(SETTLE_TIME);
