@@ -7,3 +7,6 @@
 - **Fix:** `FileLink.parseWithoutPath` refuses one. `previous`, `GET /v1/names/{id}`, `GET /v1/roots/{id}` and `--hot-link` had
   the same mistake, and use it too. The other callers parse a single URL segment, or links that a node returned.
 - **Test:** `NameEndpointsTest.linkWithAPathGets400AndPublishesNothing`.
+
+**Other separators.** A second independent test found that `LINK%2Fpath` and `LINK\path` still stood for the whole directory, since the
+parser ignores the text around a pasted link. It now refuses those, and `%5C` (`LinkTargetTest.errorNamesTheCase`).

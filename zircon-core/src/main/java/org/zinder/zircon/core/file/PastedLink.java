@@ -15,6 +15,9 @@ record PastedLink(String id, String path) {
     private static final Pattern WORD = Pattern.compile("\\p{Alnum}+");
     private static final Pattern SCHEME = Pattern.compile("(?i)zircon:\\P{Alnum}*+");
     private static final Pattern PATH_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}/]*+/");
+    /** A backslash before a quotation mark or a space only escapes it. */
+    private static final Pattern MALFORMED_PATH = Pattern.compile("(?i)(%2F|%5C|\\\\)[^\\s\"']*[\\p{L}\\p{N}]");
+
     private static final Pattern WEB_ADDRESS = Pattern.compile("(?i)\\b(https?://|www\\.)");
     private static final Pattern OTHER_NETWORK = Pattern.compile("(?i)\\w://|\\b(magnet:|freenet:|(CHK|SSK|USK|KSK)@)");
 
@@ -38,6 +41,9 @@ record PastedLink(String id, String path) {
         Matcher separator = PATH_SEPARATOR.matcher(text).region(link.end(), text.length());
         if (separator.lookingAt()) {
             return new PastedLink(link.id(), extractPath(text.substring(separator.end()), findOpeningText(text, link)));
+        }
+        if (MALFORMED_PATH.matcher(text).region(link.end(), text.length()).lookingAt()) {
+            throw new IllegalArgumentException("the path after a link must start with /, not with \\, %2F or %5C");
         }
         if (links.stream().anyMatch(other -> !other.id().equalsIgnoreCase(link.id()))) {
             throw new IllegalArgumentException("the text has " + links.size() + " links; give one at a time");

@@ -86,6 +86,9 @@ class LinkTargetTest {
         "magnet:?xt=urn:btih:c12fe1, another kind of network",
         "CHK@SVbD9, another kind of network",
         "LINK OTHER, give one at a time",
+        "LINK%2Fpublic, must start with /",
+        "LINK%5cpublic, must start with /",
+        "LINK\\public, must start with /",
         "hello, no link"
     })
     void errorNamesTheCase(String template, String expectedText) {
