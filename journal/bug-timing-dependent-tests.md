@@ -13,3 +13,7 @@
 **Fix.** None was attempted. A seventh, `ProbeTimingTest`, was fixed together with that failure.
 
 **Test.** None, because only a stalled host or a dropped datagram would show it.
+
+`SessionBrowserTest.statusOfADisconnectedNodeReplacesSelectedText` failed once on a busy host. It waited for "Reachable", but its node on
+loopback reported "Behind a router". By reading, one late dial had caused that result, and a network of 16 nodes has no uncontacted node
+to test it again. The test now starts from "Your node is working", and requires that neither text remains.

@@ -75,7 +75,7 @@ class SessionBrowserTest extends BrowserTestBase {
     @Test
     void statusOfADisconnectedNodeReplacesSelectedText() {
         browser.clickButton("Status");
-        browser.waitForText("#status", "Reachable");
+        browser.waitForText("#status", "Your node is working");
         browser.getDriver().executeScript("""
                 getSelection().selectAllChildren(document.querySelector("#status h1"));
                 const fetchFromNode = window.fetch;
@@ -85,7 +85,8 @@ class SessionBrowserTest extends BrowserTestBase {
                 };
                 """);
         browser.waitForText("#status", "Not connected");
-        assertThat(browser.waitForElement("#status").getText()).doesNotContain("working", "Reachable", "Up to date");
+        assertThat(browser.waitForElement("#status").getText())
+                .doesNotContain("working", "Reachable", "Behind a router", "Up to date");
     }
 
     private int requestStatusCode(Object token) {
