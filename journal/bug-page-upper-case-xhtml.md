@@ -7,3 +7,6 @@
   This precedes the sanitizer, whose lists are unchanged.
 - **Cost:** One more pass over the elements of an XHTML document.
 - **Test:** `FigureBrowserTest.xmlWithUpperCaseTagsIsShownWhole`.
+
+**Open.** A second independent test showed that upper-case tags in the SVG and MathML namespaces are still dropped without a notice, so
+a fraction of 1 and 2 reads "12". `FigureBrowserTest.xmlWithUpperCaseMathMlKeepsItsFraction` is expected to fail.

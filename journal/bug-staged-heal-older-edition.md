@@ -3,15 +3,20 @@
 **Found by** an independent test of the core. It is fixed in part.
 
 **Symptom.** Of 32 nodes, a name's three holders in each of two colors were cut off for 60 s. They then regained the other two colors,
-but not their own. In two runs, 2 of 823 and 1 of 697 resolves gave the edition before an acknowledged one.
+but not their own. In two runs, 2 of 823 and 1 of 697 resolves gave the edition before an acknowledged one. In two more, 26 of 1,891
+resolves of new names got 404.
 
 **Cause.** By reading, inserts used the returned nodes again. Their substitutes still took them for crashed, received no copy, and denied
 the edition. A fetch of a series key ended with the first two answers. A plain chunk is not affected, since its not-found covers all
 three routable colors.
 
-**Fix.** The fetch waits up to 2 s for the third answer.
+**Fix.** The fetch waits up to 2 s for the third answer. Another independent test then saw no older edition in 10,971 answers of
+three runs, and no 404 in three more.
 
 **Cost.** Each step of a resolve takes as long as its slowest path, and 2 s longer if one path is silent or refuses.
+`models/RealNameResolves.java` ran alternately on 302f7f6f and b6fde695, three times each, with 48 `reference` nodes and 48 samples. The median of a
+first resolve rose from 0.82-0.85 to 0.92-0.95 s. With one color unusable among 20 nodes, the fastest publication took 14 s instead of
+0.6, and groups of four rivals got retry-later for 18 of 108 publications instead of 1 of 54.
 
 **Open.** If the third path also fails or is later than that, the two misled colors still decide. Requiring all three would let one
 refusing node block a name. The fix of the cause is that a returning node confirms and denies nothing until its substitutes know of it.

@@ -80,6 +80,7 @@ All runs have `--nodes 200`, the `reference` profile and `returning` churn on bo
 |---|---|---|---|---|
 | `partition-long --duration 30h --load 2 --seed 3` | 03bcb87 | 0 | 0 of 17 | 0 of 6,268 |
 | `partition-shrinking --duration 10h --load 4 --seed 1` | 9f453a2 and this change | 0 | 0 of 16 | 0 of 1,832 |
+| `partition-long --duration 30h --load 1 --seed 1` | 806fd0dc | 0 | 0 of 27 | 0 of 4,544 |
 
 Runs of 14 days need 65 to 140 minutes. Each one that we started was interrupted, the longest on its tenth day, and gave no report.
 
@@ -87,6 +88,7 @@ In the shrinking run, 1% of the nodes were ready while the sides were equal, so 
 
 A week of `day-night`, with this change and the earlier placement and data path, refused none of 164 file and 335 chunk inserts, and at
 least 98.1% of the nodes were ready in every minute.
+At 806fd0dc, `day-night --duration 48h --load 1 --seed 1` refused none of 136 inserts, and all 439 absent keys got not-found.
 Our first `day-night` scenario regained only 182 of 200 nodes by day, because sleeping nodes do not churn. It now also wakes absent ones.
 
 What remains is inherent in a test without a quorum. A side that shrinks as slowly as in a night, and keeps over a third of the nodes,

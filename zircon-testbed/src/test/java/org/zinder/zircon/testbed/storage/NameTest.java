@@ -238,6 +238,21 @@ class NameTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a tunnel needs a guard of the node's own color", withExceptions = AssertionError.class)
+    void lastNodeOfAColorResolvesAName() {
+        try (Archive archive = new Archive(1, 20)) {
+            NameResult published = publishEditions(archive, 1);
+            List<SimulatedNode> sameColor = archive.network.getNodes().stream()
+                    .filter(node -> node.getMember().color().getIndex() == 3)
+                    .toList();
+            sameColor.stream().skip(1).forEach(SimulatedNode::crash);
+            archive.network.runFor(Duration.ofMinutes(4));
+
+            assertThat(resolveName(archive, sameColor.subList(0, 1), 1)).containsOnly(published);
+        }
+    }
+
+    @Test
     void crowdOfReadersCausesFewPollsOfTheNeighborhood() {
         try (Archive archive = new Archive(5, 100)) {
             NameResult published = publishEditions(archive, 1);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each part of a document is either shown, or replaced by a notice. */
 class FigureBrowserTest extends BrowserTestBase {
@@ -105,6 +106,18 @@ class FigureBrowserTest extends BrowserTestBase {
                 .isEqualTo(List.of("one", "102", "2"));
         browser.waitForScript(FRAME + ".getElementById('figure')?.naturalWidth === 70");
         assertThat((String) browser.evaluateScript(FRAME + ".body.innerText")).doesNotContain("source");
+    }
+
+    @Test
+    @ExpectedToFail(value = "names in the MathML namespace keep their case", withExceptions = AssertionError.class)
+    void xmlWithUpperCaseMathMlKeepsItsFraction() throws IOException {
+        String page = """
+                <?xml version="1.0"?><html xmlns="http://www.w3.org/1999/xhtml"><body><p>one</p>
+                <MATH xmlns="http://www.w3.org/1998/Math/MathML"><MFRAC><MN>1</MN><MN>2</MN></MFRAC></MATH></body></html>""";
+        browser.openLink(publishTexts(Map.of("a.html", page)) + "/a.html");
+        browser.waitForFrameText("one");
+        assertThat(browser.evaluateScript(FRAME + ".querySelector('mfrac') !== null"))
+                .isEqualTo(true);
     }
 
     @Test
