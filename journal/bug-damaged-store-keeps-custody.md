@@ -37,7 +37,7 @@ On 19 processes, one run of each of the three cases gave 392 to 504 answers of 4
 **Cost.** One more file, and one write without fsync for each commit. Seven restored holders leave their arcs with too few votes, as
 seven deleted stores do, so absent keys there get retry-later even after the other five are back. In one run, that was 31 of 76
 absent keys two minutes later. A listed corrupt key becomes an
-ordinary missing key after a restart, or beyond 4,096 of them. If no intact copy returns, it then gets retry-later until a bulletin
+ordinary missing key after a restart, even if no replica was absent, or beyond 4,096 of them. If no intact copy returns, it then gets retry-later until a bulletin
 states the node count.
 
 **Limits.**

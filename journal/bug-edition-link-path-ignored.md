@@ -10,3 +10,5 @@
 
 **Other separators.** A second independent test found that `LINK%2Fpath` and `LINK\path` still stood for the whole directory, since the
 parser ignores the text around a pasted link. It now refuses those, and `%5C` (`LinkTargetTest.errorNamesTheCase`).
+A third found paths that start with punctuation, follow a quoted link or are encoded twice, which are now refused too. It also found that
+a link before an escaped line break at the end of a JSON string was refused (`escapeAfterTheLinkIsNoPath`).

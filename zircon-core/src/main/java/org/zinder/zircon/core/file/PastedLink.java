@@ -15,8 +15,9 @@ record PastedLink(String id, String path) {
     private static final Pattern WORD = Pattern.compile("\\p{Alnum}+");
     private static final Pattern SCHEME = Pattern.compile("(?i)zircon:\\P{Alnum}*+");
     private static final Pattern PATH_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}/]*+/");
-    /** A backslash before a quotation mark or a space only escapes it. */
-    private static final Pattern MALFORMED_PATH = Pattern.compile("(?i)(%2F|%5C|\\\\)[^\\s\"']*[\\p{L}\\p{N}]");
+    /** A backslash starts no path before a space, or in the escapes that end a JSON string. */
+    private static final Pattern MALFORMED_PATH =
+            Pattern.compile("(?i)[^\\p{L}\\p{N}\\s]*?(%(25)?(2F|5C)|\\\\(?!(r\\\\n|n)?\"))\\S");
 
     private static final Pattern WEB_ADDRESS = Pattern.compile("(?i)\\b(https?://|www\\.)");
     private static final Pattern OTHER_NETWORK = Pattern.compile("(?i)\\w://|\\b(magnet:|freenet:|(CHK|SSK|USK|KSK)@)");

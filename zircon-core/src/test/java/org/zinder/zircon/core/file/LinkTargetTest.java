@@ -77,6 +77,12 @@ class LinkTargetTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"\\n\"}", "\\r\\n\"}", "\\\" and more\"}", "\\\nnext line"})
+    void escapeAfterTheLinkIsNoPath(String suffix) {
+        assertThat(PastedLink.parse(LINK.toUri() + suffix)).isEqualTo(new PastedLink(LINK.getId(), ""));
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "zircon://SHORTz, typo",
         "Watch this: zircon://SHORT, got 105",
@@ -87,6 +93,11 @@ class LinkTargetTest {
         "CHK@SVbD9, another kind of network",
         "LINK OTHER, give one at a time",
         "LINK%2Fpublic, must start with /",
+        "LINK%252Fpublic, must start with /",
+        "LINK\\- drafts, must start with /",
+        "LINK\\'t Hooft, must start with /",
+        "LINK\\📚 books, must start with /",
+        "\"LINK\"\\public, must start with /",
         "LINK%5cpublic, must start with /",
         "LINK\\public, must start with /",
         "hello, no link"
