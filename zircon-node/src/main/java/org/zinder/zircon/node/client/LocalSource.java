@@ -129,7 +129,7 @@ public final class LocalSource {
         OutputStream packedContent = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
         for (SourceFile entry : entries) {
             if (!entry.isEmptyDirectory()) {
-                files.add(new SourceStream.HashedFile(entry, entry.copyAndHash(packedContent)));
+                files.add(entry.copyAndHash(packedContent));
             }
         }
         return new UploadSource(

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.client;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -42,7 +43,7 @@ public record SourceFile(
     }
 
     public ContentHash computeHash() throws IOException {
-        return copyAndHash(OutputStream.nullOutputStream());
+        return copyAndHash(OutputStream.nullOutputStream()).hash();
     }
 
     /** Whether {@link #path} still leads to the file that the scan found. */
@@ -56,12 +57,29 @@ public record SourceFile(
         requireUnchanged(hasSameIdentity() || computeHash().equals(hash));
     }
 
-    ContentHash copyAndHash(OutputStream output) throws IOException {
+    SourceStream.HashedFile copyAndHash(OutputStream output) throws IOException {
+        PrefixHashes prefixHashes = new PrefixHashes();
+        byte[] block = new byte[PrefixHashes.getBlockBytes(sizeBytes)];
         try (DigestInputStream content = openContent()) {
-            long readBytes = FileErrors.callWithPath(path, () -> content.transferTo(output));
+            long readBytes = 0;
+            int count;
+            do {
+                count = readBlock(content, block);
+                output.write(block, 0, count);
+                readBytes += count;
+                if (count == block.length) {
+                    prefixHashes.addBlock(content.getMessageDigest());
+                }
+            } while (count == block.length && readBytes <= sizeBytes);
             requireUnchanged(readBytes == sizeBytes);
-            return new ContentHash(content.getMessageDigest().digest());
+            return new SourceStream.HashedFile(
+                    this, new ContentHash(content.getMessageDigest().digest()), prefixHashes);
         }
+    }
+
+    /** Fills {@code block} unless {@code content} ends, and returns the number of bytes read. */
+    int readBlock(InputStream content, byte[] block) throws IOException {
+        return FileErrors.callWithPath(path, () -> content.readNBytes(block, 0, block.length));
     }
 
     DigestInputStream openContent() throws IOException {

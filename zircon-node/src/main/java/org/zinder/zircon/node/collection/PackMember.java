@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.DigestInputStream;
-import java.util.List;
 import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -26,8 +25,8 @@ sealed interface PackMember {
         }
 
         @Override
-        public InputStream openContent() {
-            return new SourceStream(List.of(new SourceStream.HashedFile(file, hash)));
+        public InputStream openContent() throws IOException {
+            return SourceStream.openFile(file, hash);
         }
     }
 

@@ -1,20 +1,24 @@
 package org.zinder.zircon.node.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
 import static org.zinder.zircon.node.transfer.Transfers.createContent;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.FileLink;
@@ -24,33 +28,46 @@ import org.zinder.zircon.node.transfer.TransferException;
 @Timeout(120)
 class UndetectedWriteTest extends ClientFixture {
     private static final int CHANGED_BLOCK_INDEX = 40;
+    private static final int CHANGED_OFFSET = CHANGED_BLOCK_INDEX * ChunkCipher.BLOCK_BYTES;
 
-    @Test
-    @ExpectedToFail(
-            value = "only the hash at the end of the file detects the write, after its block has been sent",
-            withExceptions = AssertionError.class)
-    void linkOfARestoredFileDecryptsNoBlockOfAKilledAttempt() throws Exception {
-        byte[] content = createContent(4_000_000);
+    private final byte[] content = createContent(4_000_000);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void linkOfARestoredFileDecryptsNoBlockOfAKilledAttempt(boolean isPackMember) throws Exception {
         Path file = Files.write(input.resolve("a.db"), content);
-        UploadSource source = new LocalSource(file, null).toUploadSource();
-        String token = interruptUpload(source);
+        String token = interruptUpload(new LocalSource(file, null).toUploadSource());
+        byte[] changedBlock = Arrays.copyOfRange(content, CHANGED_OFFSET, CHANGED_OFFSET + ChunkCipher.BLOCK_BYTES);
+        changedBlock[0]++;
 
-        byte[] changedContent = content.clone();
-        int offset = CHANGED_BLOCK_INDEX * ChunkCipher.BLOCK_BYTES;
-        changedContent[offset]++;
-        Files.write(file, changedContent);
-        // The timestamps from after the write, with the hash from before it, equal a write that changed no timestamp.
-        SourceFile scanned = SourceFile.fromAttributes(file, "", Files.readAttributes(file, BasicFileAttributes.class));
-        try (InputStream stream =
-                new SourceStream(List.of(new SourceStream.HashedFile(scanned, source.contentHash())))) {
-            // A killed command sends a part of the file, and neither replaces nor deletes its token.
-            InputStream sentPart = new ByteArrayInputStream(stream.readNBytes(3_000_000));
-            requireFailure(() -> client.publish(source.metadata(), sentPart, null, source.contentHash(), token));
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                Arena arena = Arena.ofConfined()) {
+            ByteBuffer mapping = channel.map(FileChannel.MapMode.READ_WRITE, CHANGED_OFFSET, 1, arena)
+                    .asByteBuffer();
+            // Only this first write to the page changes the timestamps.
+            mapping.put(0, content[CHANGED_OFFSET]);
+            LocalSource scanned = new LocalSource(file, null);
+            UploadSource source = scanned.toUploadSource();
+            try (InputStream stream = isPackMember
+                    ? SourceStream.openFile(scanned.listFiles().getFirst(), source.contentHash())
+                    : source.opener().openContent()) {
+                mapping.put(0, changedBlock[0]);
+                // A killed command sends a part of the file, and neither replaces nor deletes its token.
+                ByteArrayOutputStream sentPart = new ByteArrayOutputStream();
+                assertThatThrownBy(() -> stream.transferTo(sentPart)).isInstanceOf(SourceChangedException.class);
+                assertFailure(
+                        TransferException.Reason.CONTENT_CHANGED,
+                        () -> client.publish(
+                                source.metadata(),
+                                new ByteArrayInputStream(sentPart.toByteArray()),
+                                null,
+                                source.contentHash(),
+                                token));
+            }
+            mapping.put(0, content[CHANGED_OFFSET]);
         }
+        FileLink link = uploadPath(file).link();
 
-        FileLink link = uploadPath(Files.write(file, content)).link();
-
-        byte[] changedBlock = Arrays.copyOfRange(changedContent, offset, offset + ChunkCipher.BLOCK_BYTES);
         assertThat(network.getInsertedKeys())
                 .doesNotContain(new ChunkCipher(link.fileKey())
                         .encrypt(0, CHANGED_BLOCK_INDEX, changedBlock)
@@ -66,18 +83,8 @@ class UndetectedWriteTest extends ClientFixture {
                 outage.complete(InsertResult.RETRY_LATER);
             }
         });
-        requireFailure(() -> uploader.upload(source));
+        assertFailure(TransferException.Reason.RETRY_LATER, () -> uploader.upload(source));
         network.limitInserts(Integer.MAX_VALUE);
         return new ResumeFile(state, client.getEndpoint(), source.resumeId()).readToken();
-    }
-
-    /** Throws no {@link AssertionError}, which would count as the expected failure. */
-    private static void requireFailure(Callable<FileLink> upload) throws Exception {
-        try {
-            upload.call();
-        } catch (TransferException _) {
-            return;
-        }
-        throw new IllegalStateException("the incomplete upload returned a link");
     }
 }
