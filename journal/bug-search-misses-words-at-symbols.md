@@ -7,6 +7,6 @@
 - **Fix:** A document also gets the terms of its text with spaces at those positions, and without the space after `№`. Query
   terms are unchanged, so an index of 0.2.0 matches what it matched.
 - **Cost:** About two more terms for each such word.
-- **Still open:** Files that 0.2.0 indexed lack the new terms until they change. `OlderIndexTest.numberAfterANumeroSignIsFound`
-  is expected to fail.
-- **Tests:** `FoldingAnalyzerTest.queryFindsTheNameThroughTheIndex` and `OlderIndexTest.wordIsFoundAsWritten`.
+- **Found in the fix:** `7` did not find `Nº7`, since `º` is a letter and no symbol. The query `รายงาน2563` did not find `รายงาน 2563`,
+  since only documents were split there. Both now are. [Indexes of 0.2.0](bug-search-misses-words.md#indexes-of-020) lack all these terms.
+- **Tests:** `FoldingAnalyzerTest.queryFindsTheNameThroughTheIndex` and `OlderIndexTest`.

@@ -5,9 +5,21 @@
   word, and words with two apostrophes had no match.
 - **Cause:** The stemmer removes one prefix only, ICU gives digits the script of the preceding word, and apostrophes were
   removed all or none.
-- **Fix:** The index gets [further terms](../docs/formats/collections.md#terms), and keeps the old ones. Searches read two
-  posting lists for an Arabic stem, which also serves published indexes. The other forms need the file to be indexed again:
-  looking up `1974` for `1974г` would fetch every document of that year.
+- **Fix:** The index gets [further terms](../docs/formats/collections.md#terms), and keeps the old ones.
 - **Cost:** Up to about four terms for an Arabic word in place of one. An edition rewrites all postings of a changed file.
-- **Test:** `FoldingAnalyzerTest`, with a seeded property test over nine alphabets. Three tests of `OlderIndexTest` show the
-  words that an index of 0.2.0 still misses, and are expected to fail.
+- **Test:** `FoldingAnalyzerTest`, with a seeded property test over nine alphabets.
+
+## Indexes of 0.2.0
+
+These still missed the words, also in later editions, for each file that had not changed.
+
+The first attempt made a query also read the terms that 0.2.0 would have written. That worked for an Arabic stem, with and without
+waw. It cannot work in general: 0.2.0 has `2563` only at the end of `รายงาน2563`, and `12` at the end of `no12` or `abcno12`, and
+postings are sorted by the start of a term.
+
+Now the root records a term version. A search of an edition without it scans the documents, and the next edition adds the missing
+postings of all files. 0.2.0 ignores the field and drops it when it writes, which is right, since its new files lack the terms. The second
+posting list for waw was removed. If a page of the documents is unreadable, the edition is still published, with the old version.
+
+The cost is in [the manual](../docs/collections.md#editions-of-020). By extrapolation, a search without a match in 2 million files takes
+100 MB and over a minute until the publisher has written one more edition. `OlderIndexTest` covers both the scan and the completed index.

@@ -17,9 +17,10 @@ import org.zinder.zircon.core.table.Table;
  * @param entries see {@link EntryRows}
  * @param postings see {@link SearchRows}
  * @param documents see {@link SearchRows}
+ * @param termVersion every document has the postings of this {@link TermAnalyzer#getTermVersion}
  */
 public record CollectionRoot(
-        DirectoryTotals totals, int nextDocumentId, Table entries, Table postings, Table documents) {
+        DirectoryTotals totals, int nextDocumentId, Table entries, Table postings, Table documents, int termVersion) {
     /** The first byte. A packed directory has 1 there. */
     public static final byte VERSION = 2;
 
@@ -27,7 +28,7 @@ public record CollectionRoot(
 
     /** New documents are appended, so their table needs no further level to gather scattered changes. */
     public static final CollectionRoot EMPTY = new CollectionRoot(
-            DirectoryTotals.ZERO, 0, Table.createEmpty(3), Table.createEmpty(3), Table.createEmpty(1));
+            DirectoryTotals.ZERO, 0, Table.createEmpty(3), Table.createEmpty(3), Table.createEmpty(1), 0);
 
     /** Whether {@code manifest} holds a whole collection root as its inline content. */
     public static boolean isInlineIn(Manifest manifest) {
@@ -47,14 +48,19 @@ public record CollectionRoot(
                 reader.readInt(Integer.MAX_VALUE),
                 Table.read(reader),
                 Table.read(reader),
-                Table.read(reader));
+                Table.read(reader),
+                reader.hasRemaining() ? reader.readInt(Integer.MAX_VALUE) : 0);
     }
 
     public byte[] encode() {
         FieldWriter writer = totals.write(new FieldWriter()).writeNumber(nextDocumentId);
         listTables().forEach(table -> table.write(writer));
-        byte[] body = Compression.compressBytes(writer.toBytes());
+        byte[] body = Compression.compressBytes(writer.writeNumber(termVersion).toBytes());
         return ByteBuffer.allocate(1 + body.length).put(VERSION).put(body).array();
+    }
+
+    public boolean hasAllTerms(TermAnalyzer analyzer) {
+        return termVersion >= analyzer.getTermVersion();
     }
 
     public List<Table> listTables() {

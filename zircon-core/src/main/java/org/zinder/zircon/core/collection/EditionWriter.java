@@ -1,14 +1,18 @@
 package org.zinder.zircon.core.collection;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.table.FieldWriter;
+import org.zinder.zircon.core.table.KeyRange;
 import org.zinder.zircon.core.table.PageSink;
 import org.zinder.zircon.core.table.Row;
 import org.zinder.zircon.core.table.SortedRows;
@@ -21,6 +25,7 @@ public final class EditionWriter {
     private final List<Row> entryRows = new ArrayList<>();
     private final List<Row> documentRows = new ArrayList<>();
     private final PostingChanges postings = new PostingChanges();
+    private final Set<Integer> replacedDocumentIds = new HashSet<>();
     private int nextDocumentId;
 
     private EditionWriter(CollectionReader base, TermAnalyzer analyzer) {
@@ -34,7 +39,38 @@ public final class EditionWriter {
             throws IOException {
         EditionWriter writer = new EditionWriter(changes.getBase(), analyzer);
         changes.listChanges().forEach(writer::addRows);
-        return writer.writePages(changes.computeTotals(), sink);
+        int termVersion = writer.completeIndex();
+        return writer.writePages(changes.computeTotals(), termVersion, sink);
+    }
+
+    /** Adds the postings that unchanged documents of an older index may lack, and returns the edition's term version. */
+    private int completeIndex() throws InterruptedIOException {
+        CollectionRoot root = base.root();
+        if (!root.hasAllTerms(analyzer)) {
+            try {
+                root.documents()
+                        .scanRows(base.source(), KeyRange.ALL, SearchRows.SCAN_READ_AHEAD_COUNT)
+                        .filter(row -> !replacedDocumentIds.contains(SearchRows.decodeDocumentId(row)))
+                        .forEach(this::addMissingPostings);
+            } catch (InterruptedIOException e) {
+                throw e;
+            } catch (IOException _) {
+                // An unreadable page must not block changes that do not need it. The next edition tries again.
+                return root.termVersion();
+            }
+        }
+        return analyzer.getTermVersion();
+    }
+
+    /** An index of any version has the query terms of each document. */
+    private void addMissingPostings(Row document) {
+        String text = SearchRows.decodeDocument(document).getSearchText();
+        Set<String> storedTerms = new HashSet<>(analyzer.extractQueryTerms(text));
+        for (String term : analyzer.extractIndexTerms(text)) {
+            if (!storedTerms.contains(term)) {
+                postings.recordChange(SearchRows.encodeTermPrefix(term), SearchRows.decodeDocumentId(document), false);
+            }
+        }
     }
 
     private void addRows(ChangeSet.Change change) {
@@ -47,6 +83,9 @@ public final class EditionWriter {
                         : EntryRows.encodeEntry(entry, documentId));
         if (change.path().endsWith("/")) {
             return;
+        }
+        if (oldRow != null) {
+            replacedDocumentIds.add(documentId);
         }
         documentRows.add(
                 entry == null
@@ -78,7 +117,8 @@ public final class EditionWriter {
         return prefixes;
     }
 
-    private CollectionRoot writePages(Map<String, DirectoryTotals> totalsByPrefix, PageSink sink) throws IOException {
+    private CollectionRoot writePages(Map<String, DirectoryTotals> totalsByPrefix, int termVersion, PageSink sink)
+            throws IOException {
         totalsByPrefix.forEach((prefix, totals) -> {
             if (!prefix.isEmpty()) {
                 entryRows.add(new Row(
@@ -105,6 +145,7 @@ public final class EditionWriter {
                 nextDocumentId,
                 entryUpdate.toTable(),
                 postingUpdate.toTable(),
-                documentUpdate.toTable());
+                documentUpdate.toTable(),
+                termVersion);
     }
 }

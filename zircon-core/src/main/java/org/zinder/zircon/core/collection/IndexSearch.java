@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.table.Cursor;
 import org.zinder.zircon.core.table.KeyRange;
 import org.zinder.zircon.core.table.Level;
@@ -51,6 +50,16 @@ final class IndexSearch {
     }
 
     void reportMatches(Consumer<ListingItem> onMatch) throws IOException {
+        if (!query.isCoveredByIndex(root)) {
+            // No list can narrow down the candidates: an older index may have a word only inside a longer term.
+            root.documents()
+                    .scanRows(source, KeyRange.ALL, SearchRows.SCAN_READ_AHEAD_COUNT)
+                    .map(SearchRows::decodeDocument)
+                    .filter(query::matchesItem)
+                    .limit(limit)
+                    .forEach(onMatch);
+            return;
+        }
         Cursor<KeyRange> candidates =
                 findCandidates(measureLists()).map(id -> KeyRange.ofKey(SearchRows.encodeDocumentKey(id)));
         for (int matchCount = 0; matchCount < limit; ) {
@@ -74,19 +83,15 @@ final class IndexSearch {
     /** The usable lists from the shortest on. Among equal leaf counts, a longer term is likely to be rarer. */
     private List<PostingList> measureLists() throws IOException {
         Set<SearchQuery.Term> terms = query.listRequiredTerms();
-        terms.stream()
-                .flatMap(term -> query.listPostingRanges(term).stream())
-                .forEach(range -> root.postings().prefetchReferences(source, range, 2));
+        terms.forEach(term -> root.postings().prefetchReferences(source, term.getPostingRange(), 2));
         List<PostingList> lists = new ArrayList<>();
         for (SearchQuery.Term term : terms) {
             int leafCount = 0;
             for (Level level : root.postings().getLevels()) {
-                for (KeyRange range : query.listPostingRanges(term)) {
-                    leafCount = Math.max(
-                            leafCount,
-                            level.listLeaves(source, range, MAX_COUNTED_LEAF_COUNT)
-                                    .size());
-                }
+                leafCount = Math.max(
+                        leafCount,
+                        level.listLeaves(source, term.getPostingRange(), MAX_COUNTED_LEAF_COUNT)
+                                .size());
             }
             if (!term.isPrefix() || leafCount <= MAX_PREFIX_LEAF_COUNT) {
                 lists.add(new PostingList(term, leafCount));
@@ -128,7 +133,7 @@ final class IndexSearch {
             PostingList list = lists.get(index);
             leafCounts[index] = Math.min(list.leafCount(), remainingCount / (lists.size() - index));
             remainingCount -= leafCounts[index];
-            root.postings().prefetchLeaves(source, query.listPostingRanges(list.term()), leafCounts[index]);
+            root.postings().prefetchLeaves(source, List.of(list.term().getPostingRange()), leafCounts[index]);
         }
         return leafCounts;
     }
@@ -140,14 +145,9 @@ final class IndexSearch {
     }
 
     private Cursor<Integer> readIds(SearchQuery.Term term) throws IOException {
-        Cursor<Integer> ids = () -> null;
-        for (KeyRange range : query.listPostingRanges(term)) {
-            ids = uniteIds(
-                    ids,
-                    root.postings()
-                            .scanRows(source, range, term.isPrefix() ? MAX_PREFIX_LEAF_COUNT : READ_AHEAD_COUNT)
-                            .map(SearchRows::decodeDocumentId));
-        }
+        Cursor<Integer> ids = root.postings()
+                .scanRows(source, term.getPostingRange(), term.isPrefix() ? MAX_PREFIX_LEAF_COUNT : READ_AHEAD_COUNT)
+                .map(SearchRows::decodeDocumentId);
         return term.isPrefix() ? Cursor.ofIterator(Arrays.stream(sortIds(ids)).iterator()) : ids;
     }
 
@@ -171,24 +171,6 @@ final class IndexSearch {
                 }
             }
             return null;
-        };
-    }
-
-    /** Reads the id after the returned one only when it is asked for, since that may take a fetch. */
-    private static Cursor<Integer> uniteIds(Cursor<Integer> leftIds, Cursor<Integer> rightIds) {
-        return new Cursor<>() {
-            private @Nullable Integer left = -1;
-            private @Nullable Integer right = -1;
-            private int previous = -1;
-
-            @Override
-            public @Nullable Integer readNext() throws IOException {
-                left = left != null && left == previous ? leftIds.readNext() : left;
-                right = right != null && right == previous ? rightIds.readNext() : right;
-                Integer next = left == null || (right != null && right < left) ? right : left;
-                previous = next == null ? previous : next;
-                return next;
-            }
         };
     }
 }

@@ -21,12 +21,20 @@ public final class SearchQuery {
 
     private static final Pattern UNSPACED_PREFIX = Pattern.compile("[\\p{L}\\p{M}\\p{N}]*" + UNSPACED_LETTER + "\\*$");
 
+    /** ICU finds no word boundary between a digit and a letter, even in a script that has no spaces. */
+    public static final Pattern UNSPACED_DIGIT_BOUNDARY = Pattern.compile(
+            "(?=\\p{Nd})(?<=%1$s)|(?<=\\p{Nd})(?=%1$s)".formatted("[" + UNSPACED_LETTER + "&&\\P{Nd}]"));
+
     private final TermAnalyzer analyzer;
     private final String directoryPrefix;
     private final Set<Term> terms = new LinkedHashSet<>();
     private final List<String> unspacedPrefixes = new ArrayList<>();
 
-    record Term(String text, boolean isPrefix) {}
+    record Term(String text, boolean isPrefix) {
+        KeyRange getPostingRange() {
+            return KeyRange.ofPrefix(isPrefix ? text.getBytes(UTF_8) : SearchRows.encodeTermPrefix(text));
+        }
+    }
 
     /** Matches only files whose paths start with {@code directoryPrefix}. */
     public SearchQuery(String text, String directoryPrefix, TermAnalyzer analyzer) {
@@ -36,7 +44,7 @@ public final class SearchQuery {
         }
         this.analyzer = analyzer;
         this.directoryPrefix = directoryPrefix;
-        for (String word : text.split("(?U)\\s+", -1)) {
+        for (String word : UNSPACED_DIGIT_BOUNDARY.matcher(text).replaceAll(" ").split("(?U)\\s+", -1)) {
             Matcher unspacedPrefix = UNSPACED_PREFIX.matcher(word);
             if (unspacedPrefix.find()) {
                 analyzer.extractQueryTerms(word.substring(0, unspacedPrefix.start()))
@@ -83,13 +91,9 @@ public final class SearchQuery {
                                 .contains(prefix));
     }
 
-    /** Every document that matches {@code term} has a posting in one of these ranges. */
-    List<KeyRange> listPostingRanges(Term term) {
-        return term.isPrefix()
-                ? List.of(KeyRange.ofPrefix(term.text().getBytes(UTF_8)))
-                : analyzer.listStoredTerms(term.text()).stream()
-                        .map(text -> KeyRange.ofPrefix(SearchRows.encodeTermPrefix(text)))
-                        .toList();
+    /** Whether every document of {@code root} has a posting for each term by which it can match. */
+    boolean isCoveredByIndex(CollectionRoot root) {
+        return root.hasAllTerms(analyzer);
     }
 
     /** The terms that every match has: those of the query, and those of the directory's path. */

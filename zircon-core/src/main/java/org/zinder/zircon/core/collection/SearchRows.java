@@ -15,6 +15,9 @@ import org.zinder.zircon.core.table.Row;
  * and its key is a term or a content hash, followed by the id of a document that has it.
  */
 final class SearchRows {
+    /** The number of leaves that a scan of all documents keeps requested. */
+    static final int SCAN_READ_AHEAD_COUNT = 24;
+
     /** A collision only makes a publisher send a file again, because the entry has the whole hash. */
     private static final int HASH_PREFIX_BYTES = 6;
 

@@ -11,8 +11,9 @@ public interface TermAnalyzer {
     /** The terms that a document must have to match this text, in their order. */
     List<String> extractQueryTerms(String text);
 
-    /** {@code queryTerm}, and the terms under which an index of an earlier release has further documents that match it. */
-    default List<String> listStoredTerms(String queryTerm) {
-        return List.of(queryTerm);
-    }
+    /**
+     * Rises whenever {@link #extractIndexTerms} gains terms. Every version has the same {@link #extractQueryTerms}, and
+     * version 0 stands for an index that records none.
+     */
+    int getTermVersion();
 }

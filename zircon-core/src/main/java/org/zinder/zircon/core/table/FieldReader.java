@@ -15,6 +15,10 @@ public final class FieldReader {
         buffer = ByteBuffer.wrap(bytes);
     }
 
+    public boolean hasRemaining() {
+        return buffer.hasRemaining();
+    }
+
     public long readLong(long maxValue) {
         long number = 0;
         for (int shift = 0; ; shift += 7) {

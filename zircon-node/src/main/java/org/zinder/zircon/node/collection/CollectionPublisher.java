@@ -129,7 +129,11 @@ public final class CollectionPublisher {
         try (BaseEdition edition = new BaseEdition(client, base)) {
             EditionPlan plan = planEdition(edition, update, importer);
             String name = update.findName().orElse(edition.getName());
-            if (base != null && edition.isCollection() && plan.changes().isEmpty() && name.equals(edition.getName())) {
+            if (base != null
+                    && edition.isCollection()
+                    && edition.getReader().root().hasAllTerms(FoldingAnalyzer.INSTANCE)
+                    && plan.changes().isEmpty()
+                    && name.equals(edition.getName())) {
                 plan.verifyUnsentFiles();
                 return new Result(base, name, describeChanges(plan), 0, null);
             }

@@ -20,16 +20,18 @@ import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.icu.segmentation.DefaultICUTokenizerConfig;
 import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.zinder.zircon.core.collection.SearchQuery;
 import org.zinder.zircon.core.collection.TermAnalyzer;
 
 /**
  * One analysis for all languages: ICU's word boundaries and folding, Arabic and Persian letter variants, Arabic
  * affixes, and character pairs for Chinese, Japanese and Korean. Published indexes hold its terms, so a change may add
- * index terms, but must keep the others and the query terms. Thread-safe.
+ * index terms under a higher {@link #TERM_VERSION}, but must keep the others and the query terms. Thread-safe.
  */
 public final class FoldingAnalyzer implements TermAnalyzer {
     public static final FoldingAnalyzer INSTANCE = new FoldingAnalyzer();
 
+    private static final int TERM_VERSION = 1;
     private static final int MAX_TERM_LENGTH = 64;
     private static final int CJK_SCRIPTS =
             CJKBigramFilter.HAN | CJKBigramFilter.HIRAGANA | CJKBigramFilter.KATAKANA | CJKBigramFilter.HANGUL;
@@ -46,12 +48,10 @@ public final class FoldingAnalyzer implements TermAnalyzer {
     /** NFKC turns some of these into letters or digits, which then join the adjacent word, as in {@code №12}. */
     private static final Pattern SYMBOL = Pattern.compile("[\\p{So}\\p{Sc}]|\\p{No}+");
 
-    private static final Pattern SPACED_NUMERO_SIGN = Pattern.compile("№\\p{Zs}++(?=\\p{Nd})");
-    private static final String UNSPACED_LETTER = "[\\p{IsThai}\\p{IsLao}\\p{IsKhmer}\\p{IsMyanmar}&&\\P{Nd}]";
+    /** The ordinal indicators in {@code Nº7} and {@code 2ª} are letters, which join the adjacent digit. */
+    private static final Pattern ORDINAL_BOUNDARY = Pattern.compile("(?<=[ºª])(?=\\p{Nd})|(?<=\\p{Nd})(?=[ºª])");
 
-    /** ICU finds no word boundary between a digit and a letter, even in a script that has no spaces. */
-    private static final Pattern UNSPACED_DIGIT_BOUNDARY =
-            Pattern.compile(UNSPACED_LETTER + "(?=\\p{Nd})|\\p{Nd}(?=" + UNSPACED_LETTER + ")");
+    private static final Pattern SPACE_AFTER_NUMERO_SIGN = Pattern.compile("(?<=[№º])\\p{Zs}++(?=\\p{Nd})");
 
     private static final Pattern WORD = Pattern.compile("[^\\s\\p{Z}\\p{P}\\p{S}\\p{Cc}]+");
     private static final Pattern JOINED_WORD = Pattern.compile("(?:" + JOINERS + "|[^\\s\\p{Z}\\p{P}\\p{S}\\p{Cc}])++");
@@ -106,10 +106,11 @@ public final class FoldingAnalyzer implements TermAnalyzer {
 
     /** The text, and its other readings of apostrophes and of the word boundaries at symbols and digits. */
     private static List<String> listVariants(String text) {
-        String separated = UNSPACED_DIGIT_BOUNDARY
-                .matcher(SYMBOL.matcher(text).replaceAll(" $0 "))
-                .replaceAll("$0 ");
-        return Stream.of(text, separated, SPACED_NUMERO_SIGN.matcher(text).replaceAll("№"))
+        String separated = SYMBOL.matcher(text).replaceAll(" $0 ");
+        for (Pattern boundary : List.of(SearchQuery.UNSPACED_DIGIT_BOUNDARY, ORDINAL_BOUNDARY)) {
+            separated = boundary.matcher(separated).replaceAll(" ");
+        }
+        return Stream.of(text, separated, SPACE_AFTER_NUMERO_SIGN.matcher(text).replaceAll(""))
                 .flatMap(variant -> Stream.of(
                         variant, APOSTROPHE_SUBSTITUTES.matcher(variant).replaceAll("'")))
                 .distinct()
@@ -150,13 +151,9 @@ public final class FoldingAnalyzer implements TermAnalyzer {
         return extractTerms(queryAnalyzer, JOINERS.matcher(text).replaceAll(""));
     }
 
-    /** Release 0.2.0 indexed one stem, which keeps a word's initial waw only if the word has the article. */
     @Override
-    public List<String> listStoredTerms(String queryTerm) {
-        if (queryTerm.length() < 2 || !ARABIC_LETTER.matcher(queryTerm).lookingAt()) {
-            return List.of(queryTerm);
-        }
-        return List.of(queryTerm, queryTerm.startsWith("و") ? queryTerm.substring(1) : "و" + queryTerm);
+    public int getTermVersion() {
+        return TERM_VERSION;
     }
 
     private static List<String> extractTerms(Analyzer analyzer, String text) {

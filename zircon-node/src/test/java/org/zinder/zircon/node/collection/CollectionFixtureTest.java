@@ -68,13 +68,24 @@ class CollectionFixtureTest implements PageSource {
         assertThat(edition.listEntries("", "").readAll()).isEqualTo(listExpectedEntries());
         assertThat(edition.findTotals("книги/")).contains(new DirectoryTotals(1, 1, 700));
         assertThat(edition.root().totals()).isEqualTo(new DirectoryTotals(1001, 1000, 700));
+        assertThat(edition.root().termVersion()).isZero();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"lodz", "КНИГИ", "楼梦", "红", "كتاب", "kasar", "1901 pl"})
     void storedTermsAreThoseOfTheAnalyzer(String word) throws IOException {
         List<ListingItem> matches = new ArrayList<>();
-        edition.searchFiles(new SearchQuery(word, "", FoldingAnalyzer.INSTANCE), 10, matches::add);
+        CollectionRoot root = edition.root();
+        // With its own term version of 0, the search would not read the postings.
+        CollectionRoot indexedRoot = new CollectionRoot(
+                root.totals(),
+                root.nextDocumentId(),
+                root.entries(),
+                root.postings(),
+                root.documents(),
+                FoldingAnalyzer.INSTANCE.getTermVersion());
+        new CollectionReader(indexedRoot, this)
+                .searchFiles(new SearchQuery(word, "", FoldingAnalyzer.INSTANCE), 10, matches::add);
         assertThat(matches).containsExactly(BOOK.toListingItem());
     }
 

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,15 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinder.zircon.core.collection.ChangeSet;
 import org.zinder.zircon.core.collection.CollectionEntry;
-import org.zinder.zircon.core.collection.CollectionReader;
 import org.zinder.zircon.core.collection.CollectionRoot;
 import org.zinder.zircon.core.collection.Description;
-import org.zinder.zircon.core.collection.EditionWriter;
 import org.zinder.zircon.core.collection.ListingItem;
 import org.zinder.zircon.core.collection.SearchQuery;
-import org.zinder.zircon.core.collection.TermAnalyzer;
 import org.zinder.zircon.core.file.FileEntry;
 import org.zinder.zircon.node.collection.MemoryPages;
 
@@ -71,6 +66,13 @@ class FoldingAnalyzerTest {
             2563            | รายงาน2563.pdf
             2563            | รายงาน๒๕๖๓.pdf
             รายงาน          | 2563รายงาน.pdf
+            รายงาน2563      | รายงาน 2563.pdf
+            ปี2563           | รายงานประจำปี2563.pdf
+            รายงาน25*       | รายงาน_2563.pdf
+            revista 7       | Revista Nº7.pdf
+            nº 7            | Revista Nº7.pdf
+            nº7             | Revista Nº 7.pdf
+            2 edicion       | 2ª edición.pdf
             1974г           | scans/1974г.pdf
             quran           | The Qur’an’s history.pdf
             quran           | Qur´an.pdf
@@ -130,38 +132,6 @@ class FoldingAnalyzerTest {
                         .as("%s finds %s", query, item.path())
                         .isTrue();
             }
-        }
-    }
-
-    @Test
-    void indexWithOnlyStemsFindsAWordWithAndWithoutTheArticle() throws IOException {
-        TermAnalyzer earlierAnalyzer = new TermAnalyzer() {
-            @Override
-            public Set<String> extractIndexTerms(String text) {
-                return Set.copyOf(extractQueryTerms(text));
-            }
-
-            @Override
-            public List<String> extractQueryTerms(String text) {
-                return FoldingAnalyzer.INSTANCE.extractQueryTerms(text);
-            }
-        };
-        List<String> names = List.of("a الوثائق", "b وثائق", "c الوثائق وثائق", "d كتاب");
-        MemoryPages pages = new MemoryPages();
-        List<CollectionEntry> entries = names.stream()
-                .map(name -> new CollectionEntry(new FileEntry(name, 0, 0), null, Description.NONE))
-                .toList();
-        CollectionRoot root = EditionWriter.writeEdition(
-                new ChangeSet(new CollectionReader(CollectionRoot.EMPTY, pages), entries, List.of()),
-                earlierAnalyzer,
-                pages);
-
-        for (String word : List.of("وثائق", "الوثائق")) {
-            List<String> matches = new ArrayList<>();
-            new CollectionReader(root, pages)
-                    .searchFiles(
-                            new SearchQuery(word, "", FoldingAnalyzer.INSTANCE), 10, item -> matches.add(item.path()));
-            assertThat(matches).isEqualTo(names.subList(0, 3));
         }
     }
 

@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.core.collection.ChangeSet;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.collection.CollectionReader;
@@ -20,63 +20,108 @@ import org.zinder.zircon.core.collection.EditionWriter;
 import org.zinder.zircon.core.collection.SearchQuery;
 import org.zinder.zircon.core.collection.TermAnalyzer;
 import org.zinder.zircon.core.file.FileEntry;
+import org.zinder.zircon.core.table.KeyRange;
+import org.zinder.zircon.core.table.Page;
+import org.zinder.zircon.core.table.PageAddress;
+import org.zinder.zircon.core.table.PageSource;
 import org.zinder.zircon.node.collection.MemoryPages;
 
 /** Searches an index with the terms that release 0.2.0 wrote. */
 class OlderIndexTest {
-    @ParameterizedTest
-    @ValueSource(strings = {"مكتبات.pdf", "scans/1974г.pdf", "The Qur’an’s history.pdf"})
-    void fileIsFoundByItsExtension(String path) throws IOException {
-        assertThat(searchPath("pdf", path)).containsExactly(path);
-    }
-
-    @Test
-    @ExpectedToFail(value = "0.2.0 indexed only the stem", withExceptions = AssertionError.class)
-    void prefixThatEndsInsideAnArabicSuffixIsFound() throws IOException {
-        assertThat(searchPath("مكتبا*", "مكتبات.pdf")).hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "0.2.0 gave the digits the script of the preceding word",
-            withExceptions = AssertionError.class)
-    void numberWithACyrillicSuffixIsFoundAfterALatinWord() throws IOException {
-        assertThat(searchPath("1974г", "scans/1974г.pdf")).hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail(value = "0.2.0 removed either all apostrophes or none", withExceptions = AssertionError.class)
-    void wordWithTwoApostrophesIsFound() throws IOException {
-        assertThat(searchPath("quran", "The Qur’an’s history.pdf")).hasSize(1);
-    }
+    private final MemoryPages pages = new MemoryPages();
 
     @ParameterizedTest
-    @ValueSource(strings = {"№12", "№ 13", "Acme™", "รายงาน2563"})
-    void wordIsFoundAsWritten(String word) throws IOException {
-        assertThat(searchPath(word, word + ".pdf")).hasSize(1);
+    @CsvSource(delimiter = '|', textBlock = """
+            pdf        | مكتبات.pdf
+            مكتبا*     | مكتبات.pdf
+            وثائق      | الوثائق.pdf
+            الوثائق    | وثائق.pdf
+            1974г      | scans/1974г.pdf
+            quran      | The Qur’an’s history.pdf
+            12         | Правда №12.pdf
+            №12        | №12.pdf
+            № 13       | № 13.pdf
+            acme       | Acme™.pdf
+            Acme™      | Acme™.pdf
+            2563       | รายงาน2563.pdf
+            รายงาน2563 | รายงาน2563.pdf
+            """)
+    void wordIsFoundInTheOlderEditionAndThroughTheNextIndex(String words, String path) throws IOException {
+        CollectionReader older = writeOlderEdition(CollectionRoot.EMPTY, path, "other.txt");
+        assertThat(searchPaths(older, words, 10)).containsExactly(path);
+
+        CollectionReader next = pages.writeEdition(older.root(), createEntries("new.txt"), List.of());
+
+        assertThat(next.root().hasAllTerms(FoldingAnalyzer.INSTANCE)).isTrue();
+        assertThat(searchPaths(next, words, 10)).containsExactly(path);
     }
 
     @Test
-    @ExpectedToFail(value = "0.2.0 indexed only the term no12", withExceptions = AssertionError.class)
-    void numberAfterANumeroSignIsFound() throws IOException {
-        assertThat(searchPath("12", "Правда №12.pdf")).hasSize(1);
+    void matchesKeepTheOrderOfAdditionWhenReleasesAlternate() throws IOException {
+        CollectionReader first = pages.writeEdition(CollectionRoot.EMPTY, createEntries("c 12"), List.of());
+        CollectionReader second = writeOlderEdition(first.root(), "a №12", "b №12");
+        assertThat(searchPaths(second, "12", 2)).containsExactly("c 12", "a №12");
+
+        CollectionReader third = pages.writeEdition(second.root(), List.of(), List.of("a №12"));
+
+        assertThat(searchPaths(third, "12", 10)).containsExactly("c 12", "b №12");
     }
 
-    private static List<String> searchPath(String word, String path) throws IOException {
-        MemoryPages pages = new MemoryPages();
-        List<CollectionEntry> entries = List.of(new CollectionEntry(new FileEntry(path, 0, 0), null, Description.NONE));
-        CollectionRoot root = EditionWriter.writeEdition(
-                new ChangeSet(new CollectionReader(CollectionRoot.EMPTY, pages), entries, List.of()),
-                new OlderAnalyzer(),
+    @Test
+    void unreadableDocumentsDoNotBlockAnEdition() throws IOException {
+        CollectionRoot older = writeOlderEdition(CollectionRoot.EMPTY, "№12").root();
+        PageAddress documentPage = older.documents()
+                .getLevels()
+                .getFirst()
+                .listLeaves(pages, KeyRange.ALL, 1)
+                .getFirst()
+                .getAddress();
+        PageSource failingSource = new PageSource() {
+            @Override
+            public void prefetchPage(PageAddress address) {}
+
+            @Override
+            public Page getPage(PageAddress address) throws IOException {
+                if (address.equals(documentPage)) {
+                    throw new IOException("the page of the documents is unavailable");
+                }
+                return pages.getPage(address);
+            }
+        };
+
+        CollectionRoot next = EditionWriter.writeEdition(
+                new ChangeSet(new CollectionReader(older, failingSource), createEntries("empty/"), List.of()),
+                FoldingAnalyzer.INSTANCE,
                 pages);
+
+        assertThat(searchPaths(new CollectionReader(next, pages), "12", 10)).containsExactly("№12");
+    }
+
+    private CollectionReader writeOlderEdition(CollectionRoot base, String... paths) throws IOException {
+        ChangeSet changes = new ChangeSet(new CollectionReader(base, pages), createEntries(paths), List.of());
+        return new CollectionReader(EditionWriter.writeEdition(changes, new OlderAnalyzer(), pages), pages);
+    }
+
+    private static List<CollectionEntry> createEntries(String... paths) {
+        return Stream.of(paths)
+                .map(path -> new CollectionEntry(new FileEntry(path, 0, 0), null, Description.NONE))
+                .toList();
+    }
+
+    private static List<String> searchPaths(CollectionReader edition, String words, int limit) throws IOException {
         List<String> matches = new ArrayList<>();
-        new CollectionReader(root, pages)
-                .searchFiles(new SearchQuery(word, "", FoldingAnalyzer.INSTANCE), 10, item -> matches.add(item.path()));
+        edition.searchFiles(
+                new SearchQuery(words, "", FoldingAnalyzer.INSTANCE), limit, item -> matches.add(item.path()));
         return matches;
     }
 
     /** Without CJK text, 0.2.0 indexed the query terms, once without apostrophes and once with them as separators. */
     private static final class OlderAnalyzer implements TermAnalyzer {
+        @Override
+        public int getTermVersion() {
+            return 0;
+        }
+
         @Override
         public Set<String> extractIndexTerms(String text) {
             Set<String> terms = new HashSet<>(extractQueryTerms(text));
