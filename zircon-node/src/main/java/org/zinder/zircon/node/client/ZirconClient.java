@@ -217,7 +217,8 @@ public final class ZirconClient {
         boolean isRange = offset > 0 || length != TO_END;
         if (isRange) {
             boolean isUnbounded = length == TO_END || length > Long.MAX_VALUE - offset;
-            request.setHeader("Range", "bytes=" + offset + "-" + (isUnbounded ? "" : offset + length - 1));
+            // Without a last position, the node takes a range of a name for a resumed download and needs a validator.
+            request.setHeader("Range", "bytes=" + offset + "-" + (isUnbounded ? Long.MAX_VALUE : offset + length - 1));
         }
         // HTTP has no range of empty content.
         if (offset == 0 && isRange && request.receiveStatus() == HTTP_RANGE_NOT_SATISFIABLE) {

@@ -71,6 +71,9 @@ final class FileEndpoints {
                 if (resource.directory() && !"true".equals(exchange.getTarget().getParameter("raw"))) {
                     sendListing(exchange, publication, resource);
                 } else {
+                    if (target.link().isName()) {
+                        FileResponse.requireValidatorToResume(exchange);
+                    }
                     new FileResponse(exchange, publication, resource, _ -> {}).send();
                 }
             }

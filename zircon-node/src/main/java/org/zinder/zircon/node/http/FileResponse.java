@@ -63,6 +63,18 @@ final class FileResponse {
         };
     }
 
+    /** For content that can change. Without a validator, the client may hold the start of other content. */
+    static void requireValidatorToResume(Exchange exchange) {
+        if (RangeSelection.selectsRemainder(exchange.getHeader(HttpHeaderNames.RANGE))
+                && exchange.getHeader(HttpHeaderNames.IF_MATCH) == null
+                && exchange.getHeader(HttpHeaderNames.IF_RANGE) == null) {
+            throw new Problem(
+                    HttpResponseStatus.PRECONDITION_REQUIRED,
+                    "the name may have another edition than when the download began; send its ETag as If-Match or"
+                            + " If-Range, use the edition's permanent link, or download it from the start");
+        }
+    }
+
     void send() throws IOException {
         HttpHeaders headers = createHeaders();
         if (resource.directory()) {

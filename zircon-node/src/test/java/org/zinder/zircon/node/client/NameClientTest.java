@@ -44,6 +44,9 @@ class NameClientTest extends ClientFixture {
         Edition second = client.publishEdition(KEY, uploadPath(input).link());
 
         assertThat(client.resolveName(KEY.getLink())).isEqualTo(second);
+        try (RemoteContent remainder = client.open(new LinkTarget(KEY.getLink(), "a.txt"), 1, ZirconClient.TO_END)) {
+            assertThat(remainder.body().readAllBytes()).hasSize((int) remainder.sizeBytes() - 1);
+        }
         try (RemoteContent newest = client.open(new LinkTarget(KEY.getLink(), "a.txt"));
                 RemoteContent first = client.open(new LinkTarget(firstLink, "a.txt"))) {
             assertThat(newest.body()).hasContent("second");

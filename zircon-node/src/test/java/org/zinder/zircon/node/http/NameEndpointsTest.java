@@ -47,6 +47,11 @@ class NameEndpointsTest {
                             .body())
                     .asString(UTF_8)
                     .isEqualTo("second");
+            assertProblem(server.get("/v1/files/" + id, "Range", "bytes=2-"), 428);
+            for (String range : List.of("bytes=0-", "bytes=2-99", "bytes=-2")) {
+                assertThat(server.get("/v1/files/" + id, "Range", range).statusCode())
+                        .isEqualTo(206);
+            }
         }
     }
 

@@ -6,12 +6,12 @@ import static org.zinder.zircon.node.http.TestServer.parseJson;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.FileLink;
 import tools.jackson.databind.JsonNode;
 
@@ -19,9 +19,10 @@ import tools.jackson.databind.JsonNode;
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
 class PlainCurlTest {
-    @Test
-    @ExpectedToFail(value = "curl sends no validator with its Range header", withExceptions = AssertionError.class)
-    void resumedDownloadOfANameNeverMixesEditions(@TempDir Path directory) throws Exception {
+    /** {@code curl} takes the 416 for a shorter edition as the end of a complete download. */
+    @ParameterizedTest
+    @ValueSource(strings = {"second", "2"})
+    void resumedDownloadOfANameNeverMixesEditions(String nextContent, @TempDir Path directory) throws Exception {
         Path output = directory.resolve("a.txt");
         try (TestServer server = new TestServer()) {
             JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
@@ -41,15 +42,13 @@ class PlainCurlTest {
                             url)
                     .redirectError(ProcessBuilder.Redirect.DISCARD);
             NameEndpointsTest.publishEdition(server, name, "first");
-            if (curl.start().waitFor() != 0) {
-                throw new IllegalStateException("curl did not download the first edition");
-            }
+            assertThat(curl.start().waitFor()).isZero();
 
             Files.writeString(output, Files.readString(output).substring(0, 2));
-            NameEndpointsTest.publishEdition(server, name, "second");
-            curl.start().waitFor();
+            NameEndpointsTest.publishEdition(server, name, nextContent);
+            assertThat(curl.start().waitFor()).isNotZero();
         }
 
-        assertThat(Files.readString(output)).isIn("fi", "first", "second");
+        assertThat(Files.readString(output)).isEqualTo("fi");
     }
 }
