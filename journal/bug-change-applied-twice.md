@@ -15,8 +15,7 @@ Finding the own edition in the lineage is not yet an answer, since the current e
 lineage. The publisher first makes it final, as `docs/formats/names.md` describes. The same holds for a conflict after a write.
 Where the lineage is unknown, the answer is retry-later.
 
-The same walk recognizes the repeat of a request whose response was lost. It stops after 64 editions, one fetch each; an older
-repeat gets [retry-later](bug-conflict-beyond-lineage.md).
+The same walk recognizes the repeat of a request whose response was lost. It takes one fetch for [each edition since the base](bug-conflict-beyond-lineage.md).
 
 A publisher now also starts from the edition that its node remembers. Before, a remembered edition that had failed was the
 client's base but not the publisher's, which gave conflicts until the memory expired.

@@ -5,7 +5,9 @@
 - **Cause:** A lineage that ended before the request's base counted as one without the request.
 - **Fix:** That gives retry-later. So that a stale request to an upgraded name still gets 409, the walk continues behind a claim of 0.2.0
   with the highest claim on each number. An acknowledged edition has that claim. A match there is no proof, and gives retry-later.
-- **Cost:** A `previous` that is not among the last 64 editions of a longer name always gets 503. A command that is overtaken by that many
-  exits with 75, and its repeat builds on the newest edition.
-- **Tests:** `repeatBeyondTheLineageIsNoConflict` and `lineageOfAnOlderReleaseGivesAConflictOnlyIfNoClaimMatches` in
+- **Found in the fix:** A stale `previous` beyond the limit of 64 editions got 503 at each attempt, where 0.2.0 promised 409. The walk
+  now has no limit but the base and edition 1.
+- **Cost:** One sequential fetch for each edition since the base. A `previous` that the name never had, without `previousEdition`,
+  takes one for each edition of the name.
+- **Tests:** `repeatAndStaleRequestAreToldApartAfterManyEditions` and `lineageOfAnOlderReleaseGivesAConflictOnlyIfNoClaimMatches` in
   `PublicationOutcomeTest`.

@@ -15,11 +15,11 @@ import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.name.NameResult.Failure;
 import org.zinder.zircon.core.name.Series.Kind;
 
-/** Reads the editions that a record descends from. The claim of each edition holds the rank of its predecessor. */
+/**
+ * Reads the editions that a record descends from, with one fetch each, so the record's number bounds the fetches. The
+ * claim of each edition holds the rank of its predecessor.
+ */
 final class LineageReader implements Cancellable {
-    /** Each edition takes one fetch. A longer lineage is cut at this count. */
-    static final int MAX_EDITION_COUNT = 64;
-
     private final ChunkSession session;
     private final NameCipher cipher;
     private final boolean allowsFallback;
@@ -27,7 +27,7 @@ final class LineageReader implements Cancellable {
     private final ObjIntConsumer<List<NameRecord>> onLineage;
     private final Consumer<Failure> onFailure;
     private final List<NameRecord> lineage = new ArrayList<>();
-    private int provenCount = MAX_EDITION_COUNT;
+    private int provenCount = Integer.MAX_VALUE;
     private Cancellable pendingFetch = () -> {};
 
     /**
@@ -89,10 +89,7 @@ final class LineageReader implements Cancellable {
         if (number < lineage.getLast().getNumber()) {
             lineage.add(claim.record());
         }
-        if (number == 1
-                || (claim.previousRank().isEmpty() && !allowsFallback)
-                || lineage.size() == MAX_EDITION_COUNT
-                || isSufficient.test(lineage)) {
+        if (number == 1 || (claim.previousRank().isEmpty() && !allowsFallback) || isSufficient.test(lineage)) {
             onLineage.accept(lineage, provenCount);
         } else if (claim.previousRank().isPresent()) {
             fetchClaim(number - 1, claim.previousRank().getAsLong());

@@ -249,14 +249,27 @@ class PublicationOutcomeTest {
         assertThat(getEdition(runPublisher(createPublisher(1, 1, 2)))).isEqualTo(expected);
     }
 
-    @Test
-    void repeatBeyondTheLineageIsNoConflict() {
-        for (long next = 1; next <= LineageReader.MAX_EDITION_COUNT + 1; next++) {
+    @ParameterizedTest
+    @ValueSource(longs = {NamePublisher.Request.NO_BASE_NUMBER, 1})
+    void repeatAndStaleRequestAreToldApartAfterManyEditions(long baseNumber) {
+        for (long next = 1; next <= 100; next++) {
             runPublisher(createPublisher(next - 1, next));
         }
 
-        assertThat(runPublisher(createPublisher(1, 2))).isEqualTo(Failure.LINEAGE_UNKNOWN);
-        assertThat(getEdition(runPublisher(createPublisher(2, 3))).number()).isEqualTo(3);
+        assertThat(runPublisher(createPublisher(1, baseNumber, 101))).isEqualTo(Failure.CONFLICT);
+        assertThat(getEdition(runPublisher(createPublisher(1, baseNumber, 2))).number())
+                .isEqualTo(2);
+        assertThat(resolveValue()).isEqualTo(100);
+    }
+
+    /** The same requests as in {@link #repeatedRequestWithoutANumberDoesNotUndoARollback}, so both cannot pass. */
+    @Test
+    void newRequestWithoutANumberPublishesAgainAfterARollback() {
+        runPublisher(createPublisher(0, 1));
+        runPublisher(createPublisher(1, 2));
+        runPublisher(createPublisher(2, 1));
+
+        assertThat(getEdition(runPublisher(createPublisher(1, 2)))).isEqualTo(new Edition(4, createContent(2)));
     }
 
     /** A claim of release 0.2.0 does not name its predecessor. */
