@@ -11,7 +11,7 @@ the first publisher's bytes under the second link, with exit code 0.
 user is refused, and a regular file of that name is no longer deleted. Verifying the partial content against the link would need no
 key, but puts the file format in the client (`local-files.md`).
 
-**Cost.** A partial download of 0.2.0, of another user or of another machine starts over. So does every one if the state directory
-cannot be written.
+**Cost.** A partial download of 0.2.0, of another user or of another machine starts over. At first every one did if the state directory
+could not be written. The node's API token, which a publisher does not know either, is now the key in that case (`UnwritableStateTest`).
 
 **Test.** `DownloadStagingTest.checksumsThatAHolderOfTheLinkComputedAreNotResumed` and `publishedStagingNameGetsASubstitute`.

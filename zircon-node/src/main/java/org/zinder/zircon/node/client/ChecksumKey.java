@@ -16,8 +16,8 @@ final class ChecksumKey {
 
     private ChecksumKey() {}
 
-    /** If the key cannot be stored, downloads still work, and only this process can resume them. */
-    static synchronized String loadOrCreateKey() {
+    /** Returns {@code fallbackKey}, which must be another secret of the user, if the key cannot be stored. */
+    static synchronized String loadOrCreateKey(String fallbackKey) {
         try {
             Path directory = SystemPaths.getStateHome().resolve("zircon-downloads");
             Path file = directory.resolve("checksum-key");
@@ -30,7 +30,7 @@ final class ChecksumKey {
             // Another process may have created its key at the same time.
             return SmallFiles.readIfPresent(file).orElse(PROCESS_KEY);
         } catch (IOException | IllegalArgumentException _) {
-            return PROCESS_KEY;
+            return fallbackKey;
         }
     }
 }

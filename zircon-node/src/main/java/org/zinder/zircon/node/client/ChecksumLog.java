@@ -27,13 +27,15 @@ final class ChecksumLog {
     private final FileChannel channel;
     private final OutputStream records;
     private final MessageDigest blockDigest = Sha256.createDigest();
+    private final String fallbackKey;
     private @Nullable String key;
     private String downloadId;
     private long blockOffset;
     private int blockBytes;
 
     /** The {@link ChecksumKey} and {@code downloadId} are part of each checksum, so the log of another user or download matches nothing. */
-    ChecksumLog(Path path, FileChannel channel, String downloadId) {
+    ChecksumLog(Path path, FileChannel channel, String downloadId, String fallbackKey) {
+        this.fallbackKey = fallbackKey;
         this.channel = channel;
         this.downloadId = downloadId;
         records = FileErrors.wrapOutput(path, Channels.newOutputStream(channel));
@@ -112,7 +114,7 @@ final class ChecksumLog {
 
     private byte[] createRecord(int length) {
         if (key == null) {
-            key = ChecksumKey.loadOrCreateKey();
+            key = ChecksumKey.loadOrCreateKey(fallbackKey);
         }
         blockDigest.update(ByteBuffer.allocate(Long.BYTES).putLong(blockOffset).array());
         return ByteBuffer.allocate(RECORD_BYTES)

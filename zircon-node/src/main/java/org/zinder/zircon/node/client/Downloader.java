@@ -54,7 +54,8 @@ public final class Downloader {
         FileErrors.requireNoDanglingLink(output);
         LinkTarget target = client.resolveLink(requested);
         boolean usesPublishedName = Files.isDirectory(output);
-        try (StagingDirectory staging = new StagingDirectory(getParent(output), requested)) {
+        try (StagingDirectory staging = new StagingDirectory(
+                getParent(output), requested, client.getEndpoint().token())) {
             if (!usesPublishedName && !staging.supportsName(String.valueOf(output.getFileName()))) {
                 throw new IllegalArgumentException(output + ": the file system cannot hold this name");
             }

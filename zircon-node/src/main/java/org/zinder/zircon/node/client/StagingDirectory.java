@@ -45,7 +45,8 @@ final class StagingDirectory implements AutoCloseable {
     private final Map<Path, Long> expectedFileSizes = new HashMap<>();
     private final List<Path> expectedDirectories = new ArrayList<>();
 
-    StagingDirectory(Path parent, LinkTarget target) throws IOException {
+    /** See {@link ChecksumKey#loadOrCreateKey} for {@code fallbackKey}. */
+    StagingDirectory(Path parent, LinkTarget target, String fallbackKey) throws IOException {
         if (!Files.isDirectory(parent)) {
             throw new NoSuchFileException(parent.toString(), null, "no such directory");
         }
@@ -69,7 +70,7 @@ final class StagingDirectory implements AutoCloseable {
         }
         lock = StagingLock.tryAcquire(getPath(parent.toRealPath(), target).resolve(LOG_NAME))
                 .orElseThrow(() -> new ConcurrentDownloadException(parent));
-        checksumLog = new ChecksumLog(logPath, lock.getChannel(), String.valueOf(path.getFileName()));
+        checksumLog = new ChecksumLog(logPath, lock.getChannel(), String.valueOf(path.getFileName()), fallbackKey);
     }
 
     /** Its owner could read and replace the content. A new file shows as whom the file system records this user. */

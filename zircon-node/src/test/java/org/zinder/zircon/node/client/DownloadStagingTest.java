@@ -157,7 +157,7 @@ class DownloadStagingTest extends ClientFixture {
     @Test
     void contentNeverReplacesAFileThatAppearedAfterTheLastTestForIt() throws IOException {
         Path destination = output.resolve("scan.pdf");
-        try (StagingDirectory staging = new StagingDirectory(output, publishBytes("scan.pdf", new byte[1]))) {
+        try (StagingDirectory staging = new StagingDirectory(output, publishBytes("scan.pdf", new byte[1]), "key")) {
             Files.writeString(staging.getContentPath(), "second");
             Files.writeString(destination, "first");
 

@@ -18,7 +18,7 @@ class DownloadSyncTest extends ClientFixture {
     void descriptorThatWroteAFileIsSynced() throws IOException {
         createFiles("a.txt");
         try (Recording recording = new Recording();
-                StagingDirectory staging = new StagingDirectory(output, uploadPath(input))) {
+                StagingDirectory staging = new StagingDirectory(output, uploadPath(input), "key")) {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.start();
             Path file = Files.createFile(
