@@ -28,11 +28,29 @@ public final class PathResolver {
         return new PathResolver(lookup).findInAnyNormalForm(path);
     }
 
-    /** Whether {@code pastedPath} differs from {@code path} at most in percent-encoding and Unicode normalization. */
+    /**
+     * Whether {@code pastedPath} differs from {@code path} at most in percent-encoding, Unicode normalization and
+     * punctuation after the last name. An ellipsis does not count, since it may stand for further segments.
+     */
     public static boolean isEncodingOf(String pastedPath, String path) {
-        return Stream.of(pastedPath, PastedPath.decodePercent(pastedPath))
-                .map(text -> Normalizer.normalize(text, Normalizer.Form.NFC))
-                .anyMatch(Normalizer.normalize(path, Normalizer.Form.NFC)::equals);
+        String composedPath = Normalizer.normalize(path, Normalizer.Form.NFC);
+        return !path.isEmpty()
+                && Stream.of(pastedPath, PastedPath.decodePercent(pastedPath))
+                        .map(text -> Normalizer.normalize(text, Normalizer.Form.NFC))
+                        .anyMatch(text -> text.startsWith(composedPath)
+                                && text.indexOf("..", composedPath.length()) < 0
+                                && text.indexOf('…', composedPath.length()) < 0
+                                && text.substring(composedPath.length())
+                                        .codePoints()
+                                        .allMatch(PastedPath::isTrailingPunctuation));
+    }
+
+    /** Whether {@link #isEncodingOf} can hold for {@code pastedPath} and another path. */
+    public static boolean mayEncodeOtherPath(String pastedPath) {
+        return pastedPath.contains("%")
+                || PastedPath.listNormalForms(pastedPath).size() > 1
+                || (!pastedPath.isEmpty()
+                        && PastedPath.isTrailingPunctuation(pastedPath.codePointBefore(pastedPath.length())));
     }
 
     /** Returns the target with its published path, or {@code pasted} itself if nothing matches it. */
