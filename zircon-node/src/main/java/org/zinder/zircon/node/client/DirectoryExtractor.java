@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +85,7 @@ final class DirectoryExtractor {
             throws IOException {
         long verifiedBytes;
         int presentCount;
-        try (StagedContent content = new StagedContent(new OutputTree(staging.getContentPath()))) {
+        try (StagedContent content = new StagedContent(staging)) {
             verifiedBytes = staging.getChecksumLog().verifyPrefix(content);
             presentCount = content.presentCount;
         }
@@ -143,14 +142,16 @@ final class DirectoryExtractor {
 
     /** The concatenated files of an earlier download, up to the first entry that is missing or too short. */
     private final class StagedContent extends BlockInputStream {
+        private final StagingDirectory staging;
         private final OutputTree tree;
         private InputStream file = InputStream.nullInputStream();
         private Path path = Path.of("");
         private long remainingBytes;
         private int presentCount;
 
-        StagedContent(OutputTree tree) {
-            this.tree = tree;
+        StagedContent(StagingDirectory staging) throws IOException {
+            this.staging = staging;
+            tree = new OutputTree(staging.getContentPath());
         }
 
         @Override
@@ -165,7 +166,7 @@ final class DirectoryExtractor {
                 path = next.get();
                 remainingBytes = entries.get(presentCount++).sizeBytes();
                 file.close();
-                file = remainingBytes > 0 ? Files.newInputStream(path) : InputStream.nullInputStream();
+                file = remainingBytes > 0 ? staging.openStagedFile(path) : InputStream.nullInputStream();
             }
             byte[] block =
                     FileErrors.callWithPath(path, () -> file.readNBytes((int) Math.min(BUFFER_BYTES, remainingBytes)));

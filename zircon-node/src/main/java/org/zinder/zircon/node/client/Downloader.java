@@ -171,7 +171,7 @@ public final class Downloader {
         if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
             return 0;
         }
-        try (InputStream content = Files.newInputStream(file)) {
+        try (InputStream content = staging.openStagedFile(file)) {
             return FileErrors.callWithPath(file, () -> staging.getChecksumLog().verifyPrefix(content));
         }
     }

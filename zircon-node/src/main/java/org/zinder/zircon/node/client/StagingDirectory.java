@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -139,6 +140,11 @@ final class StagingDirectory implements AutoCloseable {
             }
         };
         return checksumLog.wrapOutput(FileErrors.wrapOutput(file, output));
+    }
+
+    /** Opens a file of an earlier download for verification. Like a new file, it is synced when it is closed. */
+    InputStream openStagedFile(Path file) throws IOException {
+        return new RewritingStream(file, syncQueue);
     }
 
     /** Whether the destination's file system can hold a file of this name. */

@@ -11,6 +11,9 @@ import java.nio.file.Path;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.file.LinkTarget;
 
 class DownloadSyncTest extends ClientFixture {
     /** An event has the path under which its descriptor was opened. */
@@ -36,6 +39,30 @@ class DownloadSyncTest extends ClientFixture {
                     .extracting(event -> event.getString("path"))
                     .contains(file.toString());
         }
+    }
+
+    /** The page cache may hold kept bytes whose writeback has failed, and only a new write makes a sync cover them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedDownloadWritesEveryByte(boolean isDirectory) throws IOException {
+        Path file = Files.write(input.resolve("a.bin"), new byte[1_000_000]);
+        LinkTarget target = uploadPath(isDirectory ? input : file);
+        String contentPath =
+                interruptDownload(target, 600_000).resolve("content").toString();
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileWrite").withoutThreshold().with("throttle", "off");
+            recording.start();
+
+            assertThat(downloader.download(target, output).resumedBytes()).isPositive();
+
+            recording.stop();
+            recording.dump(state.resolve("events.jfr"));
+        }
+        assertThat(RecordingFile.readAllEvents(state.resolve("events.jfr")).stream()
+                        .filter(event -> String.valueOf(event.getString("path")).startsWith(contentPath))
+                        .mapToLong(event -> event.getLong("bytesWritten"))
+                        .sum())
+                .isEqualTo(1_000_000);
     }
 
     @Test
