@@ -2,15 +2,20 @@ package org.zinder.zircon.node.client;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.node.transfer.BlockInputStream;
 import org.zinder.zircon.node.transfer.TransferException;
 
 /** Reads remote content, and requests the rest again whenever the node aborts the response. */
-final class ResumingStream implements AutoCloseable {
+public final class ResumingStream implements AutoCloseable {
     private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 4;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final int BUFFER_BYTES = 131_072;
@@ -35,6 +40,24 @@ final class ResumingStream implements AutoCloseable {
         content = client.open(target, offset, length);
         endOffset =
                 length == ZirconClient.TO_END ? content.sizeBytes() : Math.min(content.sizeBytes(), offset + length);
+    }
+
+    /** Opens {@code length} bytes at {@code offset} of a file whose {@code link} is permanent. */
+    public static InputStream openRange(ZirconClient client, FileLink link, long offset, long length)
+            throws IOException {
+        ResumingStream stream = new ResumingStream(client, new LinkTarget(link, ""), offset, length);
+        return new BlockInputStream() {
+            @Override
+            protected @Nullable ByteBuffer readBlock() throws IOException {
+                byte[] block = stream.readBytes(BUFFER_BYTES);
+                return block.length == 0 ? null : ByteBuffer.wrap(block);
+            }
+
+            @Override
+            public void close() throws IOException {
+                stream.close();
+            }
+        };
     }
 
     RemoteContent getContent() {

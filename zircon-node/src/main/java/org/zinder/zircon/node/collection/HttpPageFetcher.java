@@ -1,12 +1,12 @@
 package org.zinder.zircon.node.collection;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Optional;
 import org.zinder.zircon.core.file.FileLink;
-import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
-import org.zinder.zircon.node.client.RemoteContent;
+import org.zinder.zircon.node.client.ResumingStream;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.transfer.PageCache;
 import org.zinder.zircon.node.transfer.TransferException;
@@ -24,8 +24,8 @@ record HttpPageFetcher(ZirconClient client) implements PageCache.Fetcher {
 
     @Override
     public byte[] readRange(FileLink link, long offset, int length) throws IOException {
-        try (RemoteContent content = client.open(new LinkTarget(link, ""), offset, length)) {
-            return content.body().readAllBytes();
+        try (InputStream content = ResumingStream.openRange(client, link, offset, length)) {
+            return content.readAllBytes();
         }
     }
 }

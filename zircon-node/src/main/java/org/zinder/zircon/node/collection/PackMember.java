@@ -6,8 +6,8 @@ import java.io.OutputStream;
 import java.security.DigestInputStream;
 import org.zinder.zircon.core.collection.ContentHash;
 import org.zinder.zircon.core.file.FileLink;
-import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.model.Sha256;
+import org.zinder.zircon.node.client.ResumingStream;
 import org.zinder.zircon.node.client.SourceFile;
 import org.zinder.zircon.node.client.SourceStream;
 import org.zinder.zircon.node.client.ZirconClient;
@@ -39,7 +39,7 @@ sealed interface PackMember {
 
         @Override
         public InputStream openContent() throws IOException {
-            return client.open(new LinkTarget(link, ""), offset, sizeBytes).body();
+            return ResumingStream.openRange(client, link, offset, sizeBytes);
         }
 
         ContentHash computeHash() throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
 import static org.zinder.zircon.node.transfer.Transfers.createContent;
 
 import java.io.ByteArrayOutputStream;
@@ -24,6 +25,8 @@ import org.zinder.zircon.core.collection.ChangeSet;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.name.NameKey;
 import org.zinder.zircon.node.collection.CatalogFile;
 import org.zinder.zircon.node.collection.CollectionPublisher;
@@ -157,6 +160,19 @@ class EditionAccuracyTest extends ClientFixture {
 
         assertThat(listEntries(link)).map(CollectionEntry::getPath).containsExactly(expectedPath);
         assertThat(readFile(link, expectedPath)).isEqualTo(expectedPath);
+    }
+
+    @Test
+    void outageWhileAPartOfALinkIsCopiedGivesRetryLater() throws IOException {
+        Files.write(input.resolve("a.bin"), new byte[1_000_000]);
+        CollectionUpdate update = new CollectionUpdate()
+                .addLink("", new LinkTarget(uploadPath(input).link(), "a.bin"));
+        List<ChunkKey> failingKeys = network.getInsertedKeys().subList(5, 25);
+        network.setFetchHandler(key -> failingKeys.contains(key)
+                ? CompletableFuture.completedFuture(FetchResult.RETRY_LATER)
+                : network.answerFetch(key));
+
+        assertFailure(TransferException.Reason.RETRY_LATER, () -> publishEdition(null, update));
     }
 
     @ParameterizedTest
