@@ -12,3 +12,9 @@
 parser ignores the text around a pasted link. It now refuses those, and `%5C` (`LinkTargetTest.errorNamesTheCase`).
 A third found paths that start with punctuation, follow a quoted link or are encoded twice, which are now refused too. It also found that
 a link before an escaped line break at the end of a JSON string was refused (`escapeAfterTheLinkIsNoPath`).
+
+**An allowlist for publishing.** A fourth test got the whole directory published with `"LINK/"public`, a full-width slash and an HTML entity.
+A list of bad separators cannot be complete, and it had begun to refuse escapes of JSON and Markdown. So `add`, catalogs, `name publish`,
+`--home` and `parseWithoutPath` now use `LinkTarget.parseStrictly`. After the link and its path, it accepts only closing punctuation and
+then a separate word (`strictParsingRefusesTextThatMayBeAPath`). The cost is that they refuse a link inside markup. Readers keep a shorter
+list, and no longer take the slash of `</td>` or one between spaces for a path (`pastedLinkIsRecognized`).

@@ -44,7 +44,7 @@ final class AddCommand extends SourceCommand {
         CollectionUpdate update = addCatalog(new CollectionUpdate());
         for (String source : sources) {
             if (ReadCommand.resemblesLink(source) && !new File(source).exists()) {
-                update.addLink(EntryPaths.toPrefix(directoryPath), LinkTarget.parse(source));
+                update.addLink(EntryPaths.toPrefix(directoryPath), LinkTarget.parseStrictly(source));
             } else {
                 requireNonEmpty(Path.of(source));
                 if (Files.readAttributes(Path.of(source), BasicFileAttributes.class)

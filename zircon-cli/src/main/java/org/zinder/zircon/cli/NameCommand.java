@@ -76,7 +76,7 @@ final class NameCommand {
         @Override
         ExitCode runTransfer() throws IOException {
             NameKey key = NameKeyFile.read(keyFile);
-            LinkTarget target = LinkTarget.parse(link);
+            LinkTarget target = LinkTarget.parseStrictly(link);
             if (!target.path().isEmpty()) {
                 throw new IllegalArgumentException(
                         "LINK must have no path, since an edition is a whole file or directory");

@@ -195,7 +195,7 @@ final class NetworkCommand {
     }
 
     private static FileLink parseHomeLink(String text) {
-        LinkTarget target = LinkTarget.parse(text);
+        LinkTarget target = LinkTarget.parseStrictly(text);
         if (!target.path().isEmpty()) {
             throw new IllegalArgumentException("--home takes a link without a path");
         }

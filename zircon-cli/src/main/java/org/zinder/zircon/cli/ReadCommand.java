@@ -108,7 +108,9 @@ abstract class ReadCommand extends TransferCommand {
     private static LinkTarget readTarget() throws IOException {
         InputStream input = StandardStreams.getInput();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        for (int next; bytes.size() <= LinkTarget.MAX_TEXT_LENGTH && (next = input.read()) >= 0; ) {
+        // A UTF-16 code unit has at most 3 bytes, so text that is truncated here is refused as too long.
+        int maxBytes = 3 * LinkTarget.MAX_TEXT_LENGTH;
+        for (int next; bytes.size() <= maxBytes && (next = input.read()) >= 0; ) {
             bytes.write(next);
             if (next == '\n' && LinkTarget.hasCompleteId(bytes.toString(UTF_8))) {
                 break;

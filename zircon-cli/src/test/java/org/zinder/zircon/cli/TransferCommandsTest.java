@@ -229,7 +229,8 @@ class TransferCommandsTest {
     void standardStreamsCarryTheContentAndAWrappedLink() throws Exception {
         String link = runProcess("text\0\n", "put", "-", "--data-dir", publisherDirectory)
                 .getOutput();
-        String pasted = "<" + link.substring(0, 70) + "\n" + link.substring(70) + ">.\n";
+        // The message has fewer characters than the limit, but more bytes.
+        String pasted = "я ".repeat(3000) + "<" + link.substring(0, 70) + "\n" + link.substring(70) + ">.\n";
         assertThat(runProcess(pasted, "get", "-", "-o", "-", "--data-dir", readerDirectory)
                         .stdout())
                 .asString(UTF_8)

@@ -84,7 +84,7 @@ public record FileLink(
      * @throws IllegalArgumentException with {@code parameterName} in its message, if a path follows the id
      */
     public static FileLink parseWithoutPath(String text, String parameterName) {
-        LinkTarget target = LinkTarget.parse(text);
+        LinkTarget target = LinkTarget.parseStrictly(text);
         if (!target.path().isEmpty()) {
             throw new IllegalArgumentException(parameterName + " must be a link without a path");
         }

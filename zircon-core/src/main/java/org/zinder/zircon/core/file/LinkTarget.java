@@ -15,6 +15,19 @@ public record LinkTarget(FileLink link, String path) {
         return new LinkTarget(FileLink.decodeId(pasted.id()), pasted.path());
     }
 
+    /**
+     * As {@link #parse}, for a link that others will get. It refuses text after the link that may be meant as a path, since
+     * ignoring that text would disclose a whole directory.
+     */
+    public static LinkTarget parseStrictly(String text) {
+        PastedLink pasted = PastedLink.parse(text);
+        if (!pasted.hasUnambiguousEnding()) {
+            throw new IllegalArgumentException(
+                    "the text after the link may be part of a path; give LINK or LINK/PATH by itself");
+        }
+        return new LinkTarget(FileLink.decodeId(pasted.id()), pasted.path());
+    }
+
     /** False if {@code text} may be the first lines of a message with a wrapped link. */
     public static boolean hasCompleteId(String text) {
         return PastedLink.hasCompleteId(text);

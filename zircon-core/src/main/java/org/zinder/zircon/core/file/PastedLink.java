@@ -5,8 +5,12 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The id and the path of a link in a message. The id's checksum tells it from the words around it. */
-record PastedLink(String id, String path) {
+/**
+ * The id and the path of a link in a message. The id's checksum tells it from the words around it.
+ *
+ * @param trailingText what follows the id and the path
+ */
+record PastedLink(String id, String path, String trailingText) {
     private static final String OPENING_DELIMITERS = "\"'`<([{“‘«「『（【《〈*_";
     private static final String CLOSING_DELIMITERS = "\"'`>)]}”’»」』）】》〉*_";
     /** These mark emphasis only directly before the link. Otherwise they may be a bullet. */
@@ -14,10 +18,17 @@ record PastedLink(String id, String path) {
 
     private static final Pattern WORD = Pattern.compile("\\p{Alnum}+");
     private static final Pattern SCHEME = Pattern.compile("(?i)zircon:\\P{Alnum}*+");
-    private static final Pattern PATH_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}/]*+/");
-    /** A backslash starts no path before a space, or in the escapes that end a JSON string. */
-    private static final Pattern MALFORMED_PATH =
-            Pattern.compile("(?i)[^\\p{L}\\p{N}\\s]*?(%(25)?(2F|5C)|\\\\(?!(r\\\\n|n)?\"))\\S");
+
+    /** The slash of a closing tag starts no path, and neither do slashes between spaces. */
+    private static final Pattern PATH_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}/]*+(?<![<\\[])(?!(?<= )/+\\s)/");
+
+    /** A backslash starts no path after a sentence's punctuation, before a space, or in an escape of JSON or Markdown. */
+    private static final Pattern MALFORMED_PATH = Pattern.compile(
+            "[^\\p{L}\\p{N}\\s]*?(?i:%(25)?(2F|5C))\\S" + "|[\"'`’”]*\\\\(?!(r\\\\n|n)?\"|[.,!>)\\]\\\\]+(\\s|$))\\S");
+
+    /** Punctuation that closes a quote or a sentence, and then nothing or a separate word. */
+    private static final Pattern UNAMBIGUOUS_ENDING =
+            Pattern.compile("(?sU)[\\s\\p{Cf}\\p{Pe}\\p{Pf}\"'`>*_.,;:!?。]*+((?<=\\s)[\\p{L}\\p{N}].*)?");
 
     private static final Pattern WEB_ADDRESS = Pattern.compile("(?i)\\b(https?://|www\\.)");
     private static final Pattern OTHER_NETWORK = Pattern.compile("(?i)\\w://|\\b(magnet:|freenet:|(CHK|SSK|USK|KSK)@)");
@@ -41,7 +52,13 @@ record PastedLink(String id, String path) {
         Candidate link = links.getFirst();
         Matcher separator = PATH_SEPARATOR.matcher(text).region(link.end(), text.length());
         if (separator.lookingAt()) {
-            return new PastedLink(link.id(), extractPath(text.substring(separator.end()), findOpeningText(text, link)));
+            String remainder = text.substring(separator.end());
+            int pathEnd = findPathEnd(remainder, findOpeningText(text, link));
+            String path = remainder.substring(0, pathEnd).stripTrailing();
+            return new PastedLink(
+                    link.id(),
+                    path.endsWith("/") ? path.substring(0, path.length() - 1) : path,
+                    remainder.substring(pathEnd));
         }
         if (MALFORMED_PATH.matcher(text).region(link.end(), text.length()).lookingAt()) {
             throw new IllegalArgumentException("the path after a link must start with /, not with \\, %2F or %5C");
@@ -49,7 +66,12 @@ record PastedLink(String id, String path) {
         if (links.stream().anyMatch(other -> !other.id().equalsIgnoreCase(link.id()))) {
             throw new IllegalArgumentException("the text has " + links.size() + " links; give one at a time");
         }
-        return new PastedLink(link.id(), "");
+        return new PastedLink(link.id(), "", text.substring(link.end()));
+    }
+
+    /** Whether {@link #trailingText} cannot be a path with another separator, or the rest of one. */
+    boolean hasUnambiguousEnding() {
+        return UNAMBIGUOUS_ENDING.matcher(trailingText).matches();
     }
 
     static boolean hasCompleteId(String text) {
@@ -135,15 +157,14 @@ record PastedLink(String id, String path) {
     }
 
     /** A name may end in punctuation, so only a delimiter that was opened before the link ends the path. */
-    private static String extractPath(String text, String openingText) {
+    private static int findPathEnd(String text, String openingText) {
         String path = text;
         for (int index = 0; index < openingText.length(); index++) {
             int delimiterIndex = OPENING_DELIMITERS.indexOf(openingText.charAt(index));
             int end = delimiterIndex < 0 ? -1 : path.lastIndexOf(CLOSING_DELIMITERS.charAt(delimiterIndex));
             path = end < 0 ? path : path.substring(0, end);
         }
-        path = path.stripTrailing();
-        return path.endsWith("/") ? path.substring(0, path.length() - 1) : path;
+        return path.length();
     }
 
     /** Omits the values, so that no log line or exception message can contain a link. */

@@ -3,6 +3,7 @@ package org.zinder.zircon.core.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -44,6 +45,10 @@ class LinkTargetTest {
                 "看这个zircon://A~B很好/不错",
                 "[zircon://A~B](zircon://A~B)",
                 "zircon://A~B/",
+                "<td>zircon://A~B</td>",
+                "[url]zircon://A~B[/url]",
+                "zircon://A~B / sent by Zia",
+                "zircon://A~B // the archive",
                 "«A~B»。"
             })
     void pastedLinkIsRecognized(String template) {
@@ -77,9 +82,49 @@ class LinkTargetTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\\n\"}", "\\r\\n\"}", "\\\" and more\"}", "\\\nnext line"})
+    @ValueSource(
+            strings = {
+                "\\n\"}",
+                "\\r\\n\"}",
+                "\\\" and more\"}",
+                "\\\nnext line",
+                ".\\nThanks",
+                ")\\n\\n",
+                "\\.",
+                "\\> and",
+                "\\]\\.",
+                "}\\\\"
+            })
     void escapeAfterTheLinkIsNoPath(String suffix) {
-        assertThat(PastedLink.parse(LINK.toUri() + suffix)).isEqualTo(new PastedLink(LINK.getId(), ""));
+        assertThat(LinkTarget.parse(LINK.toUri() + suffix)).isEqualTo(new LinkTarget(LINK, ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"%s\\n\"",
+                "%s\\\"Pravda\" 1974",
+                "\"%s/\"public",
+                "'%s/a'/public",
+                "%s／public",
+                "%s&#x2F;public",
+                "%s:public",
+                "%s \\public",
+                "%s / public"
+            })
+    void strictParsingRefusesTextThatMayBeAPath(String template) {
+        assertThatThrownBy(() -> LinkTarget.parseStrictly(template.formatted(LINK.toUri())))
+                .hasMessageContaining("may be part of a path");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", " %s/\r\n", "\"%s\"", "(%s).", "Read <%s>, and reply"})
+    void strictParsingAcceptsAQuotedLinkInASentence(String template) {
+        for (String path : List.of("", "a b/c.pdf")) {
+            LinkTarget target = new LinkTarget(LINK, path);
+            assertThat(LinkTarget.parseStrictly(template.formatted(target.toUri())))
+                    .isEqualTo(target);
+        }
     }
 
     @ParameterizedTest

@@ -167,7 +167,7 @@ public final class CatalogFile {
         Description description = new Description(
                 getText(cells, "title"), getText(cells, "author"), getText(cells, "year"), getText(cells, "language"));
         if (!link.isBlank()) {
-            update.addLink(path, LinkTarget.parse(link), path.endsWith("/") ? description : Description.NONE);
+            update.addLink(path, LinkTarget.parseStrictly(link), path.endsWith("/") ? description : Description.NONE);
         }
         if (link.isBlank() || !(path.endsWith("/") || description.equals(Description.NONE))) {
             update.setDescription(path, description);

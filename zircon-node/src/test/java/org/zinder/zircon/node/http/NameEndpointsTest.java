@@ -64,6 +64,7 @@ class NameEndpointsTest {
             String id = server.publishDirectory("private/a.txt", "public/b.txt");
             for (Map<String, String> body : List.of(
                     Map.of("key", keyText, "editionLink", id + "/public"),
+                    Map.of("key", keyText, "editionLink", id + "／public"),
                     Map.of("key", keyText, "editionLink", id, "previous", id + "/public"))) {
                 assertProblem(server.postJson(API_TOKEN, "/v1/editions", body), 400);
             }
