@@ -32,7 +32,7 @@ final class InsertCoordinator {
     private final NeighborView view;
     private final Predicate<NodeSet> hasMissedTwoColors;
     private final Placement placement;
-    private final StorageQuery.Store query;
+    private final StampedChunk stampedChunk;
     private final Listener listener;
     private final Alarm alarm;
     private final long startedAtNanos;
@@ -64,7 +64,7 @@ final class InsertCoordinator {
         this.client = client;
         this.view = view;
         this.placement = view.getPlacement(stampedChunk.getKey().getLocation());
-        this.query = new StorageQuery.Store(stampedChunk);
+        this.stampedChunk = stampedChunk;
         this.listener = listener;
         this.alarm = new Alarm(scheduler, this::onAlarm);
         this.startedAtNanos = scheduler.getNanoTime();
@@ -104,10 +104,19 @@ final class InsertCoordinator {
     }
 
     private NodeSet selectRecipients() {
-        return placement.selectInsertRecipients(confirmed.with(pending.without(lagging)), asked);
+        return placement.selectInsertRecipients(getExpectedHolders(), asked);
+    }
+
+    private NodeSet getExpectedHolders() {
+        return confirmed.with(pending.without(lagging));
     }
 
     private void sendStore(int index) {
+        StorageQuery query = new StorageQuery.Store(
+                stampedChunk,
+                view.listLocations(getExpectedHolders()).stream()
+                        .limit(StorageQuery.Store.MAX_RECIPIENT_COUNT)
+                        .toList());
         Consumer<Answer> onResponse = answer -> onAnswer(index, answer);
         if (index == NeighborView.SELF_INDEX) {
             client.request(view, index, query, STORE_TIMEOUT, onResponse);

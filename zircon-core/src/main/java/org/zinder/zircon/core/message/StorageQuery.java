@@ -8,8 +8,18 @@ import org.zinder.zircon.core.model.StampedChunk;
 
 /** A query from one neighbor to another about stored chunks. */
 public sealed interface StorageQuery extends Query {
-    /** Asks for a durable copy. The answer is {@link StorageAnswer.Stored} after the fsync, or {@link Answer.NetworkFull}. */
-    record Store(StampedChunk stampedChunk) implements StorageQuery {}
+    /**
+     * Asks for a durable copy. The answer is {@link StorageAnswer.Stored} after the fsync, or {@link Answer.NetworkFull}.
+     *
+     * @param recipientLocations the nodes that have confirmed a copy or are expected to; empty if that is not stated
+     */
+    record Store(StampedChunk stampedChunk, List<Long> recipientLocations) implements StorageQuery {
+        public static final int MAX_RECIPIENT_COUNT = 32;
+
+        public Store(StampedChunk stampedChunk) {
+            this(stampedChunk, List.of());
+        }
+    }
 
     /** Asks what the receiver knows of a key. The answer is a {@link StorageAnswer.KeyState}. */
     record Probe(ChunkKey key) implements StorageQuery {}

@@ -9,6 +9,7 @@ import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.message.PeerStatus;
 import org.zinder.zircon.core.message.StorageNotice;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.StorageRange;
 
 /**
@@ -25,7 +26,9 @@ final class RangeTable {
     static final class Entry {
         final Peer peer;
         StorageNode node;
+        Extent replicaExtent = Extent.NONE;
         private @Nullable StorageRange sentRange;
+        private Extent sentReplicaExtent = Extent.NONE;
         private boolean held;
 
         private Entry(Peer peer) {
@@ -39,6 +42,16 @@ final class RangeTable {
                 return false;
             }
             sentRange = range;
+            return true;
+        }
+
+        /** As {@link #advertiseRange}. */
+        boolean advertiseReplicaExtent(Extent extent) {
+            if (!extent.equals(sentReplicaExtent)
+                    && !peer.send(new StorageNotice.ReplicaExtent(extent), TrafficClass.CONTROL)) {
+                return false;
+            }
+            sentReplicaExtent = extent;
             return true;
         }
 

@@ -60,6 +60,7 @@ public final class ViewTracker {
     private Extent requiredExtent = Extent.NONE;
     private Extent retainedExtent = Extent.NONE;
     private Extent advertisableExtent = Extent.NONE;
+    private Extent replicaExtent = Extent.NONE;
     private StoreState storeState = new StoreState(StorageRange.UNLIMITED_RADIUS, 0, true);
     private int networkSize = 1;
     private long nextUpdateNanos;
@@ -249,6 +250,28 @@ public final class ViewTracker {
         scheduleUpdate();
     }
 
+    /** Tells the neighbors where this node may deny keys once the reconciliation that starts now has ended. */
+    public void advertiseReplicaArcs() {
+        replicaExtent = view.getReplicaArcs().getEnclosingExtent(self.getLocation());
+        ranges.listRingEntries().forEach(this::advertiseRange);
+    }
+
+    public void onReplicaExtentReported(Peer peer, Extent extent) {
+        if (ranges.findEntry(peer) instanceof RangeTable.Entry entry) {
+            entry.replicaExtent = extent;
+        }
+    }
+
+    /** The neighbors that take themselves for replicas of {@code location}, whatever this node's view says. */
+    public NodeSet selectAdvertisedReplicas(long location) {
+        List<Peer> replicas = ranges.listRingEntries().stream()
+                .filter(entry ->
+                        entry.replicaExtent.toArc(entry.node.location()).contains(location))
+                .map(entry -> entry.peer)
+                .toList();
+        return view.selectNodes(replicas::contains);
+    }
+
     public void onChunkLossReported(Peer peer) {
         if (view.findIndex(peer) >= 0) {
             chunkLossReportCount++;
@@ -365,7 +388,7 @@ public final class ViewTracker {
     }
 
     private void advertiseRange(RangeTable.Entry entry) {
-        if (!entry.advertiseRange(view.getOwnRange())) {
+        if (!entry.advertiseRange(view.getOwnRange()) || !entry.advertiseReplicaExtent(replicaExtent)) {
             updateAlarm.runWithin(NOTICE_RETRY_DELAY);
         }
     }

@@ -12,6 +12,7 @@ import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.Extent;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
@@ -28,6 +29,7 @@ final class Custody {
 
     private final RepairContext context;
     private final MissingKeys missingKeys = new MissingKeys();
+    private final ReportedKeys reportedKeys = new ReportedKeys();
     private final ForgottenKeys forgottenKeys;
     private final ViewHistory viewHistory;
 
@@ -130,6 +132,7 @@ final class Custody {
             presentSinceFounding = context.views().isIntact();
             missingKeys.retainArcs(ArcSet.EMPTY);
             forgottenKeys.retainArcs(ArcSet.EMPTY);
+            reportedKeys.pollCorroboratedLocations(ArcSet.WHOLE_RING);
             viewHistory.removeAllViews();
         }
         viewHistory.update();
@@ -155,6 +158,31 @@ final class Custody {
             heldArcs = heldArcs.union(arcs);
             recentArcs = recentArcs.union(arcs);
         }
+    }
+
+    /** Notes that {@code holder} has stored a new chunk at {@code location}. Returns whether that is corroborated. */
+    boolean addReport(long location, NodeId holder) {
+        if (!reportedKeys.addReport(location, holder)) {
+            return false;
+        }
+        if (heldArcs.contains(location)) {
+            missingKeys.addLocations(List.of(location));
+        } else {
+            reportedKeys.addCorroboratedLocation(location);
+        }
+        return true;
+    }
+
+    void onKeyStored(long location) {
+        missingKeys.onKeyStored(location);
+        reportedKeys.removeLocation(location);
+    }
+
+    /** Lists the reported keys of the held arcs, unless {@code listedKeys} has them at two holders. */
+    void listReportedKeys(ListedKeys listedKeys) {
+        missingKeys.addLocations(reportedKeys.pollCorroboratedLocations(heldArcs).stream()
+                .filter(location -> !listedKeys.isCorroborated(location))
+                .toList());
     }
 
     void addArcs(ArcSet arcs) {

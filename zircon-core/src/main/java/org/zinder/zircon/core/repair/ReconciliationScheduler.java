@@ -131,6 +131,11 @@ final class ReconciliationScheduler {
         scheduleWithin(CHANGE_DELAY.plus(rangeDelay));
     }
 
+    /** The key is listed meanwhile, so finding its holders is not urgent. */
+    void onInsertMissed() {
+        scheduleWithin(OTHER_COLOR_DELAY);
+    }
+
     void onPlanExhausted(boolean failed) {
         alarm.runWithin(failed ? retryBackoff.nextDelay() : SYNC_DELAY);
     }

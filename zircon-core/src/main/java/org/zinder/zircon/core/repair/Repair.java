@@ -3,9 +3,11 @@ package org.zinder.zircon.core.repair;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Extent;
@@ -119,10 +121,24 @@ public final class Repair {
         scheduler.onInsertRefused();
     }
 
+    public void onChunkReported(Neighbor holder, long location) {
+        if (context.getView().findIndex(holder) < 0
+                || !custody.addReport(location, holder.getMember().id())) {
+            return;
+        }
+        context.getStore().listKeys(Arc.between(location, location), 1, keys -> {
+            if (!keys.isEmpty()) {
+                custody.onKeyStored(location);
+            } else if (custody.getHeldArcs().contains(location)) {
+                scheduler.onInsertMissed();
+            }
+        });
+    }
+
     public void writeChunk(StampedChunk stampedChunk, Consumer<Boolean> callback) {
         context.getStore().write(stampedChunk, written -> {
             if (written) {
-                custody.getMissingKeys().onKeyStored(stampedChunk.getKey().getLocation());
+                custody.onKeyStored(stampedChunk.getKey().getLocation());
             } else {
                 context.counters().increment(Counters.Event.WRITE_FAILURES);
             }
@@ -182,6 +198,7 @@ public final class Repair {
 
     private void startReconciliation() {
         context.counters().increment(Counters.Event.RECONCILIATIONS);
+        context.views().advertiseReplicaArcs();
         sync.onReconciliationStarted();
         NodeSet quarantined = context.getView().selectNodes(health::isQuarantined);
         Reconciliation reconciliation =
@@ -223,6 +240,7 @@ public final class Repair {
     /** A displaced node stays visible in its former arcs until it has passed on both their custody and their copies. */
     private void updateCustody() {
         custody.update(sync.getSyncedArcs());
+        custody.listReportedKeys(sync.getListedKeys());
         NeighborView view = context.getView();
         long location = view.getSelf().getLocation();
         handoff.retainExtent(custody.getCurrentArcs().getEnclosingExtent(location));

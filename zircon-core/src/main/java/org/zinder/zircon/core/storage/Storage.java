@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.storage;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.fetch.FetchCoordinator;
@@ -10,6 +11,7 @@ import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.insert.InsertAdmission;
+import org.zinder.zircon.core.insert.InsertNotifier;
 import org.zinder.zircon.core.insert.StampAdmission;
 import org.zinder.zircon.core.link.Dialer;
 import org.zinder.zircon.core.link.Neighbor;
@@ -27,6 +29,7 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.StampedChunk;
@@ -153,6 +156,8 @@ public final class Storage {
         switch (notice) {
             case StorageNotice.Range(StorageRange range) -> views.onRangeReported(sender, range);
             case StorageNotice.ChunksLost() -> views.onChunkLossReported(sender);
+            case StorageNotice.ReplicaExtent(Extent extent) -> views.onReplicaExtentReported(sender, extent);
+            case StorageNotice.ChunkStored(long location) -> repair.onChunkReported(sender, location);
         }
     }
 
@@ -221,8 +226,14 @@ public final class Storage {
 
     private void answerQuery(StorageQuery query, boolean local, Consumer<Answer> callback) {
         switch (query) {
-            case StorageQuery.Store(StampedChunk stampedChunk) ->
-                handler.storeChunk(stampedChunk, local, callback.andThen(_ -> space.refreshIfOutdated()));
+            case StorageQuery.Store(StampedChunk stampedChunk, List<Long> recipientLocations) ->
+                handler.storeChunk(stampedChunk, local, answer -> {
+                    if (answer instanceof StorageAnswer.Stored) {
+                        InsertNotifier.sendNotices(views, stampedChunk.getKey(), recipientLocations);
+                    }
+                    callback.accept(answer);
+                    space.refreshIfOutdated();
+                });
             case StorageQuery.GetSpace() -> callback.accept(space.getLocalSpace());
             case StorageQuery.ConfirmQuorum() ->
                 views.confirmQuorum(

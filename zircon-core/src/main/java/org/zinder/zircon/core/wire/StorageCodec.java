@@ -41,13 +41,15 @@ final class StorageCodec {
 
     private static final int RANGE = 1;
     private static final int CHUNKS_LOST = 2;
+    private static final int REPLICA_EXTENT = 3;
+    private static final int CHUNK_STORED = 4;
 
     private StorageCodec() {}
 
     static WireWriter writeQuery(WireWriter writer, StorageQuery query) {
         return switch (query) {
-            case StorageQuery.Store(StampedChunk chunk) ->
-                writer.writeByte(STORE).writeStampedChunk(chunk);
+            case StorageQuery.Store(StampedChunk chunk, List<Long> recipientLocations) ->
+                writer.writeByte(STORE).writeStampedChunk(chunk).writeList(recipientLocations, WireWriter::writeLong);
             case StorageQuery.Verify(ChunkKey key) -> writer.writeByte(VERIFY).writeKey(key);
             case StorageQuery.ProvePossession(ChunkKey key) ->
                 writer.writeByte(PROVE_POSSESSION).writeKey(key);
@@ -72,7 +74,12 @@ final class StorageCodec {
     static StorageQuery readQuery(WireReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
-            case STORE -> new StorageQuery.Store(reader.readStampedChunk());
+            case STORE ->
+                new StorageQuery.Store(
+                        reader.readStampedChunk(),
+                        reader.hasRemaining()
+                                ? reader.readList(StorageQuery.Store.MAX_RECIPIENT_COUNT, WireReader::readLong)
+                                : List.of());
             case VERIFY -> new StorageQuery.Verify(reader.readKey());
             case PROVE_POSSESSION -> new StorageQuery.ProvePossession(reader.readKey());
             case PROBE -> new StorageQuery.Probe(reader.readKey());
@@ -150,10 +157,11 @@ final class StorageCodec {
     static WireWriter writeNotice(WireWriter writer, StorageNotice notice) {
         return switch (notice) {
             case StorageNotice.ChunksLost() -> writer.writeByte(CHUNKS_LOST);
+            case StorageNotice.ReplicaExtent(Extent extent) -> writeExtent(writer.writeByte(REPLICA_EXTENT), extent);
+            case StorageNotice.ChunkStored(long location) ->
+                writer.writeByte(CHUNK_STORED).writeLong(location);
             case StorageNotice.Range(StorageRange range) ->
-                writer.writeByte(RANGE)
-                        .writeLong(range.extent().counterclockwise())
-                        .writeLong(range.extent().clockwise())
+                writeExtent(writer.writeByte(RANGE), range.extent())
                         .writeLong(range.radius())
                         .writeBoolean(range.hasCapacity());
         };
@@ -161,14 +169,23 @@ final class StorageCodec {
 
     static StorageNotice readNotice(WireReader reader) {
         int tag = reader.readByte();
-        if (tag == CHUNKS_LOST) {
-            return new StorageNotice.ChunksLost();
-        }
-        if (tag != RANGE) {
-            throw WireReader.createTagError("storage notice", tag);
-        }
-        Extent extent = new Extent(readNonNegativeLong(reader), readNonNegativeLong(reader));
-        return new StorageNotice.Range(new StorageRange(extent, readNonNegativeLong(reader), reader.readBoolean()));
+        return switch (tag) {
+            case RANGE ->
+                new StorageNotice.Range(
+                        new StorageRange(readExtent(reader), readNonNegativeLong(reader), reader.readBoolean()));
+            case CHUNKS_LOST -> new StorageNotice.ChunksLost();
+            case REPLICA_EXTENT -> new StorageNotice.ReplicaExtent(readExtent(reader));
+            case CHUNK_STORED -> new StorageNotice.ChunkStored(reader.readLong());
+            default -> throw WireReader.createTagError("storage notice", tag);
+        };
+    }
+
+    private static WireWriter writeExtent(WireWriter writer, Extent extent) {
+        return writer.writeLong(extent.counterclockwise()).writeLong(extent.clockwise());
+    }
+
+    private static Extent readExtent(WireReader reader) {
+        return new Extent(readNonNegativeLong(reader), readNonNegativeLong(reader));
     }
 
     private static WireWriter writeArc(WireWriter writer, Arc arc) {

@@ -118,6 +118,10 @@ final class WireReader {
                 readChunk(), stamp, readList(StampedChunk.POSSESSION_PROOF_COUNT, WireReader::readPossessionProof));
     }
 
+    boolean hasRemaining() {
+        return buffer.hasRemaining();
+    }
+
     Opaque readPossessionProof() {
         Opaque proof = readOpaque();
         if (proof.getSizeBytes() > MAX_PROOF_BYTES) {

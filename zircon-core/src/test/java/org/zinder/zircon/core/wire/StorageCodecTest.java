@@ -35,11 +35,15 @@ class StorageCodecTest {
     @Test
     void everyStorageMessageSurvivesARoundTripWithinTheSizeLimit() {
         List<Message> messages = new ArrayList<>(List.of(
-                new StorageNotice.ChunksLost(), new StorageNotice.Range(new StorageRange(new Extent(3, 4), 5, true))));
+                new StorageNotice.ChunksLost(),
+                new StorageNotice.ChunkStored(-1),
+                new StorageNotice.ReplicaExtent(new Extent(1, 2)),
+                new StorageNotice.Range(new StorageRange(new Extent(3, 4), 5, true))));
         Stream.of(
                         new StorageQuery.Store(STAMPED),
                         new StorageQuery.Store(
-                                new StampedChunk(STAMPED.chunk(), STAMPED.stamp(), List.of(PROOF, PROOF))),
+                                new StampedChunk(STAMPED.chunk(), STAMPED.stamp(), List.of(PROOF, PROOF)),
+                                Collections.nCopies(StorageQuery.Store.MAX_RECIPIENT_COUNT, -1L)),
                         new StorageQuery.ProvePossession(KEY),
                         new StorageQuery.Probe(KEY),
                         new StorageQuery.Verify(KEY),

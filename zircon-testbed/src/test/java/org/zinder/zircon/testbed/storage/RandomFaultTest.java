@@ -10,10 +10,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
@@ -65,14 +63,6 @@ class RandomFaultTest {
                     .isEmpty();
             assertThat(refusals).as("seed %d: %s", seed, schedule.log).isEmpty();
         }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a chunk is denied while all its holders are cut off",
-            withExceptions = AssertionError.class)
-    void partitionThatMovesToTheHoldersOfANewChunkCausesNoDenial() {
-        noScheduleDeniesSavedDataAndTheNetworkRecovers(363);
     }
 
     private static final class Schedule {

@@ -3,31 +3,41 @@ package org.zinder.zircon.testbed.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
+import org.zinder.zircon.core.message.StorageNotice;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
@@ -40,7 +50,11 @@ class SilentReplicaTest {
     private final Map<List<Member>, Link> linkByEndpoints = new HashMap<>();
 
     private Archive createArchive() {
-        Archive archive = new Archive(1, 24, network -> {
+        return createArchive(24);
+    }
+
+    private Archive createArchive(int nodeCount) {
+        Archive archive = new Archive(1, nodeCount, network -> {
             network.useSingleShard();
             network.setHostWrapper((node, host) -> {
                 HostTap tap = new HostTap(host);
@@ -63,6 +77,49 @@ class SilentReplicaTest {
         return Objects.requireNonNull(tapByNode.get(node));
     }
 
+    private Link getLink(SimulatedNode sender, SimulatedNode receiver) {
+        return Objects.requireNonNull(linkByEndpoints.get(List.of(sender.getMember(), receiver.getMember())));
+    }
+
+    private Answer probeKey(Archive archive, SimulatedNode sender, SimulatedNode receiver, ChunkKey key) {
+        return archive.network.runRequest(callback ->
+                getTap(sender).sendRequest(getLink(sender, receiver), new StorageQuery.Probe(key), callback));
+    }
+
+    private static boolean isStore(Message message) {
+        return message instanceof Message.Request(int _, StorageQuery.Store _);
+    }
+
+    private void dropMessages(List<SimulatedNode> receivers, Predicate<Message> isDropped) {
+        Interceptor filter = new Interceptor() {
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                if (!isDropped.test(message)) {
+                    protocol.onMessage(message);
+                }
+            }
+        };
+        receivers.forEach(node -> getTap(node).setInterceptor(filter));
+    }
+
+    private static Interceptor createContactFilter(List<SimulatedNode> hiddenNodes) {
+        List<NodeId> hiddenIds =
+                hiddenNodes.stream().map(node -> node.getMember().id()).toList();
+        return new Interceptor() {
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                protocol.onMessage(
+                        message instanceof Message.Response(int requestId, Answer.Contacts(List<Contact> contacts))
+                                ? new Message.Response(
+                                        requestId,
+                                        new Answer.Contacts(contacts.stream()
+                                                .filter(contact -> !hiddenIds.contains(contact.id()))
+                                                .toList()))
+                                : message);
+            }
+        };
+    }
+
     private static List<SimulatedNode> listFaultyReplicas(Archive archive, ChunkKey key) {
         return archive.listReplicaSet(key).stream()
                 .filter(node -> FAULTY_COLORS.contains(node.getMember().color()))
@@ -74,20 +131,77 @@ class SilentReplicaTest {
         try (Archive archive = createArchive()) {
             Chunk chunk = archive.createChunk();
             List<SimulatedNode> replicas = listFaultyReplicas(archive, chunk.getKey());
-            Interceptor storeFilter = new Interceptor() {
-                @Override
-                public void onReceive(Link link, Message message, Link.Listener protocol) {
-                    if (!(message instanceof Message.Request(int _, StorageQuery.Store _))) {
-                        protocol.onMessage(message);
-                    }
-                }
-            };
-            replicas.forEach(node -> getTap(node).setInterceptor(storeFilter));
+            dropMessages(replicas, SilentReplicaTest::isStore);
 
             assertThat(archive.network.insert(archive.drawNode(), chunk)).isFalse();
 
             replicas.forEach(node -> getTap(node).setInterceptor(Interceptor.NONE));
             assertThat(archive.network.insert(archive.drawNode(), chunk)).isTrue();
+        }
+    }
+
+    /** The cut is too short for a link to time out, so the four replicas keep their custody. */
+    @Test
+    void replicasThatMissedAnInsertDoNotHideItAfterItsHoldersAreCutOff() {
+        try (Archive archive = createArchive(64)) {
+            Chunk chunk = archive.createChunk();
+            List<SimulatedNode> omitted = new ArrayList<>(archive.listReplicaSet(chunk.getKey()));
+            omitted.removeAll(archive.listClosestNodes(chunk.getKey(), 2));
+            dropMessages(omitted, message -> isStore(message) || message instanceof StorageNotice.ChunkStored);
+            assertThat(archive.network.insert(archive.drawNode(), chunk)).isTrue();
+            archive.keys.add(chunk.getKey());
+            archive.network.partition(archive.listHolders(chunk.getKey()), PartitionDirection.BOTH);
+
+            assertThat(archive.fetchSavedChunks(omitted, 90)).containsOnly(FetchResult.RETRY_LATER);
+        }
+    }
+
+    /**
+     * While a partition heals in stages, two colors have both their replicas and substitutes that take those for crashed.
+     * The filter extends the minutes until the substitutes next ask for contacts.
+     */
+    @Test
+    void nodesThatTakeThemselvesForReplicasDoNotDenyAnInsertThatOmittedThem() {
+        try (Archive archive = createArchive(32)) {
+            ChunkKey firstKey = archive.createChunk().getKey();
+            List<SimulatedNode> replicas = listFaultyReplicas(archive, firstKey);
+            List<SimulatedNode> bridges = archive.network.getNodes().stream()
+                    .filter(node -> !FAULTY_COLORS.contains(node.getMember().color()))
+                    .toList();
+            archive.network.getNodes().stream()
+                    .filter(node -> !bridges.contains(node) && !replicas.contains(node))
+                    .forEach(node -> getTap(node).setInterceptor(createContactFilter(replicas)));
+            archive.network.partition(replicas, PartitionDirection.BOTH, bridges);
+            archive.network.runFor(Duration.ofMinutes(1));
+
+            for (int index = 0; index < 8; index++) {
+                ChunkKey key = new ChunkKey(firstKey.word0() + index, 0, 0, 0);
+                assertThat(archive.network.insert(bridges.getFirst(), new SimulatedChunk(key)))
+                        .isTrue();
+
+                assertThat(archive.listClosestNodes(key, 6))
+                        .filteredOn(node -> !bridges.contains(node))
+                        .map(node -> probeKey(archive, bridges.getFirst(), node, key))
+                        .contains(KeyState.COMMITTED)
+                        .doesNotContain(KeyState.DENIED, FetchResult.RETRY_LATER);
+            }
+        }
+    }
+
+    @Test
+    void keyIsListedOnlyAfterTwoNeighborsHaveReportedIt() {
+        try (Archive archive = createArchive()) {
+            ChunkKey key = archive.createChunk().getKey();
+            List<SimulatedNode> replicas = archive.listReplicaSet(key);
+            Function<SimulatedNode, Answer> reportAndProbe = sender -> {
+                getLink(sender, replicas.getFirst())
+                        .send(new StorageNotice.ChunkStored(key.getLocation()), TrafficClass.CONTROL);
+                archive.network.runFor(Duration.ofSeconds(1));
+                return probeKey(archive, sender, replicas.getFirst(), key);
+            };
+
+            assertThat(Stream.of(1, 1, 2).map(replicas::get).map(reportAndProbe))
+                    .containsExactly(KeyState.DENIED, KeyState.DENIED, KeyState.LISTED);
         }
     }
 
@@ -120,7 +234,7 @@ class SilentReplicaTest {
             SimulatedNode replica = archive.listReplicaSet(seriesKey).getFirst();
             SimulatedNode sender = archive.listReplicaSet(seriesKey).getLast();
             HostTap tap = getTap(sender);
-            Link link = Objects.requireNonNull(linkByEndpoints.get(List.of(sender.getMember(), replica.getMember())));
+            Link link = getLink(sender, replica);
             Supplier<Answer> sendQuery =
                     () -> archive.network.runRequest(callback -> tap.sendRequest(link, query, callback));
             assertThat(sendQuery.get()).isEqualTo(KeyState.DENIED);
