@@ -29,6 +29,7 @@ public final class Repair {
     private final Runnable saveListener;
     private final Custody custody;
     private final SyncState sync;
+    private final UpgradeDelay upgradeDelay;
     private final SourceHealth health;
     private final Puller puller;
     private final RangeController range;
@@ -53,6 +54,7 @@ public final class Repair {
         this.context = context;
 
         this.sync = new SyncState(context, custody);
+        this.upgradeDelay = new UpgradeDelay(context);
         this.health = new SourceHealth(context.host().scheduler());
         this.puller = new Puller(context, health, new PullEvents());
         this.range = new RangeController(context, this::onRangeAdjusted);
@@ -66,11 +68,14 @@ public final class Repair {
 
     public void start() {
         range.start();
+        if (upgradeDelay.isActive()) {
+            handoff.retainStoredKeys();
+        }
         scheduleMaintenance();
     }
 
     public boolean isSynced() {
-        return sync.isSynced();
+        return sync.isSynced() && !upgradeDelay.isActive();
     }
 
     public SavedEvidence.Custody getSavedCustody() {
@@ -98,7 +103,8 @@ public final class Repair {
     /** The state of a key of which the store has no copy. */
     public KeyState getMissingKeyState(ChunkKey key) {
         checkStoreFaults();
-        return sync.getMissingKeyState(key.getLocation());
+        KeyState state = sync.getMissingKeyState(key.getLocation());
+        return state == KeyState.DENIED && upgradeDelay.isActive() ? KeyState.UNKNOWN : state;
     }
 
     /** The nodes of the current view that listed {@code key}, if this node lacked it when it last reconciled. */
@@ -200,6 +206,7 @@ public final class Repair {
         context.counters().increment(Counters.Event.RECONCILIATIONS);
         context.views().advertiseReplicaArcs();
         sync.onReconciliationStarted();
+        upgradeDelay.onReconciliationStarted();
         NodeSet quarantined = context.getView().selectNodes(health::isQuarantined);
         Reconciliation reconciliation =
                 new Reconciliation(context, quarantined, sync.getListedKeys(), this::pollCustody);
@@ -262,6 +269,9 @@ public final class Repair {
         boolean gainedArcs = applyCustodyPoll(reconciliation, poll);
         if (sync.isSynced() && !wasSynced) {
             scheduler.onSynced();
+        }
+        if (sync.isSynced() && sync.getListedKeys().equals(plan.getListedKeys())) {
+            upgradeDelay.onSynced(scheduler::requestReconciliation);
         }
         boolean hadBacklog = puller.getBacklogCount() > 0;
         puller.setPlan(plan, scheduler.getLatestLossNanos());

@@ -67,6 +67,18 @@ final class ReplicaHandoff {
                         : retainedExtent.union(extent);
     }
 
+    /** Retains the extent of all stored keys, for a store whose extent was not saved. */
+    void retainStoredKeys() {
+        long chunkCount = context.getStore().getChunkCount();
+        if (chunkCount > 0) {
+            new KeyCounter(context.getStore(), context.getView().getSelf().getLocation())
+                    .findRadius(chunkCount - 1, Long.MAX_VALUE, (_, radius) -> {
+                        retainExtent(Extent.WHOLE_RING.limit(radius));
+                        sweepListener.run();
+                    });
+        }
+    }
+
     /** Called after each reconciliation, which precedes any pull into a wider range. */
     void onReconciled() {
         Extent near = context.getView().getNearExtent();

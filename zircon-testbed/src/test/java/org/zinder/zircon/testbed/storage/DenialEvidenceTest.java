@@ -20,6 +20,8 @@ import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Chunk;
@@ -472,26 +474,37 @@ class DenialEvidenceTest {
         }
     }
 
-    /** The copies are far from their keys, as if the nodes in between had been full until the upgrade. */
+    /** The copies are far from their key, as if the nodes in between had been full until the upgrade. */
     @Test
-    @ExpectedToFail(
-            value = "upgraded nodes adopt arcs without the distant holders",
-            withExceptions = AssertionError.class)
     void upgradeCausesNoDenialOfChunksOnDistantHolders() {
-        try (Archive archive = new Archive(1, 160, SimulatedNetwork::useSingleShard)) {
-            ChunkKey key = archive.createChunk().getKey();
-            List<SimulatedNode> holders = new ArrayList<>(archive.listClosestNodes(key, 27));
-            holders.removeAll(archive.listClosestNodes(key, 24));
-            archive.network.getNodes().forEach(SimulatedNode::stop);
-            for (int index = 0; index < 2000; index++) {
-                StampedChunk chunk = SimulatedCryptography.stampChunk(
-                        new SimulatedChunk(new ChunkKey(key.word0() + index, index, 0, 0)));
-                holders.forEach(node -> node.getChunkStore().putChunk(chunk));
-                archive.keys.add(chunk.getKey());
+        StampedChunk chunk = SimulatedCryptography.stampChunk(new SimulatedChunk(new ChunkKey(1, 2, 3, 4)));
+        // The handoff of a large store would reach the chunk only after hours.
+        Interceptor handoffFilter = new Interceptor() {
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                if (!(message instanceof Message.Request(int _, Query.Route route)
+                        && route.operation().equals(new Operation.Insert(chunk)))) {
+                    protocol.onMessage(message);
+                }
             }
-            archive.network.getNodes().forEach(DenialEvidenceTest::startWithoutEvidence);
+        };
+        try (Archive archive = new Archive(1, 160, network -> {
+            network.useSingleShard();
+            network.setHostWrapper((_, host) -> HostTap.wrapHost(host, handoffFilter));
+        })) {
+            List<SimulatedNode> holders = new ArrayList<>(archive.listClosestNodes(chunk.getKey(), 27));
+            holders.removeAll(archive.listClosestNodes(chunk.getKey(), 24));
+            archive.network.getNodes().forEach(SimulatedNode::stop);
+            holders.forEach(node -> node.getChunkStore().putChunk(chunk));
+            archive.keys.add(chunk.getKey());
+            archive.network.getNodes().stream()
+                    .filter(node -> !holders.contains(node))
+                    .forEach(DenialEvidenceTest::startWithoutEvidence);
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 10)).doesNotContain(FetchResult.NOT_FOUND);
 
-            assertThat(archive.fetchSavedChunks(archive.drawNodes(8), 20)).doesNotContain(FetchResult.NOT_FOUND);
+            holders.forEach(DenialEvidenceTest::startWithoutEvidence);
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(2), 100)).doesNotContain(FetchResult.NOT_FOUND);
+            assertOrdinaryWorkSucceeds(archive);
         }
     }
 
