@@ -7,6 +7,7 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.SavedEvidence.StoreIds;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /**
@@ -15,6 +16,11 @@ import org.zinder.zircon.core.model.StampedChunk;
  * Callers bound the number of pending operations.
  */
 public interface ChunkStore {
+    /** Outlasts a restart, but differs in a new store and in a copy of this one, such as a restored backup. */
+    default long getStoreId() {
+        return StoreIds.UNKNOWN_ID;
+    }
+
     /**
      * Calls back with the verified chunk, or with null if it is absent. A corrupt chunk is deleted. An unreadable one is
      * kept, but hidden from all queries until it can be read again. Both are faults.

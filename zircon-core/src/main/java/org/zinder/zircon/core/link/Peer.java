@@ -25,6 +25,7 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SavedEvidence.StoreIds;
 import org.zinder.zircon.core.model.TrafficSource;
 import org.zinder.zircon.core.wire.Hello;
 
@@ -54,6 +55,7 @@ public final class Peer implements Neighbor, Link.Listener {
     private @Nullable PeerStatus sentStatus;
     private @Nullable ContactNotice contactNotice;
     private @Nullable ContactNotice sentContactNotice;
+    private long storeId = StoreIds.UNKNOWN_ID;
     private @Nullable QuorumNotice quorumNotice;
     private @Nullable QuorumNotice sentQuorumNotice;
     private boolean initialQuorumNotice;
@@ -384,6 +386,15 @@ public final class Peer implements Neighbor, Link.Listener {
 
     void setDuplicate(boolean isDuplicate) {
         duplicate = isDuplicate;
+    }
+
+    @Override
+    public long getStoreId() {
+        return storeId;
+    }
+
+    public void setStoreId(long storeId) {
+        this.storeId = storeId;
     }
 
     @Override

@@ -14,6 +14,9 @@ public sealed interface StorageNotice extends Message {
     /** The extent outside of which the sender denies no key, until its next such notice. */
     record ReplicaExtent(Extent extent) implements StorageNotice {}
 
+    /** The id of the sender's chunk store, which changes when another store replaces it. It precedes the first range. */
+    record StoreId(long storeId) implements StorageNotice {}
+
     /** The sender has stored a chunk at {@code location}, whose insert has omitted the receiver. */
     record ChunkStored(long location) implements StorageNotice {}
 }

@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.model;
 
 import java.util.List;
+import java.util.Map;
 
 /** What entitles a restarted node to acknowledge inserts and to deny keys again. */
 public record SavedEvidence(Roster roster, Custody custody) {
@@ -30,7 +31,14 @@ public record SavedEvidence(Roster roster, Custody custody) {
             List<HolderGroup> holderGroups,
             Extent retainedExtent,
             boolean adopting,
-            List<ViewSnapshot> recentViews) {}
+            List<ViewSnapshot> recentViews,
+            StoreIds storeIds) {}
+
+    /** The ids of the chunk stores to which the custody refers: the node's own, and those of the groups' holders. */
+    public record StoreIds(long ownId, Map<Long, Long> idsByHolderLocation) {
+        public static final long UNKNOWN_ID = 0;
+        public static final StoreIds UNKNOWN = new StoreIds(UNKNOWN_ID, Map.of());
+    }
 
     /** Stands for keys in {@code arc}, each of which had {@code holderCount} holders among {@code holderLocations}. */
     public record HolderGroup(Arc arc, List<Long> holderLocations, int holderCount) {}
@@ -52,6 +60,14 @@ public record SavedEvidence(Roster roster, Custody custody) {
                         List.of(),
                         List.of(),
                         upgraded),
-                new Custody(List.of(), List.of(), List.of(), List.of(), Extent.NONE, upgraded, List.of()));
+                new Custody(
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        Extent.NONE,
+                        upgraded,
+                        List.of(),
+                        StoreIds.UNKNOWN));
     }
 }

@@ -29,6 +29,7 @@ final class RangeTable {
         Extent replicaExtent = Extent.NONE;
         private @Nullable StorageRange sentRange;
         private Extent sentReplicaExtent = Extent.NONE;
+        private boolean storeIdSent;
         private boolean held;
 
         private Entry(Peer peer) {
@@ -43,6 +44,12 @@ final class RangeTable {
             }
             sentRange = range;
             return true;
+        }
+
+        /** As {@link #advertiseRange}. */
+        boolean advertiseStoreId(long storeId) {
+            storeIdSent = storeIdSent || peer.send(new StorageNotice.StoreId(storeId), TrafficClass.CONTROL);
+            return storeIdSent;
         }
 
         /** As {@link #advertiseRange}. */

@@ -46,6 +46,7 @@ public final class ViewTracker {
 
     private final Scheduler scheduler;
     private final Member self;
+    private final long storeId;
     private final ColorLimits limits;
     private final RingView ring;
     private final Runnable changeListener;
@@ -78,6 +79,7 @@ public final class ViewTracker {
             Host host, NodeSettings settings, RingView ring, PeerTable peers, Dialer dialer, Runnable changeListener) {
         this.scheduler = host.scheduler();
         this.self = settings.self();
+        this.storeId = host.chunkStore().getStoreId();
         this.limits = new ColorLimits(settings.replicaCount());
         this.ring = ring;
         this.changeListener = changeListener;
@@ -388,7 +390,9 @@ public final class ViewTracker {
     }
 
     private void advertiseRange(RangeTable.Entry entry) {
-        if (!entry.advertiseRange(view.getOwnRange()) || !entry.advertiseReplicaExtent(replicaExtent)) {
+        if (!entry.advertiseStoreId(storeId)
+                || !entry.advertiseRange(view.getOwnRange())
+                || !entry.advertiseReplicaExtent(replicaExtent)) {
             updateAlarm.runWithin(NOTICE_RETRY_DELAY);
         }
     }

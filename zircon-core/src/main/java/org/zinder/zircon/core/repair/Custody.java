@@ -1,10 +1,13 @@
 package org.zinder.zircon.core.repair;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.message.StorageAnswer;
@@ -16,6 +19,7 @@ import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
+import org.zinder.zircon.core.model.SavedEvidence.StoreIds;
 
 /**
  * The arcs in which this node stores or lists every saved key, because it has received them from nodes that did. A
@@ -56,11 +60,21 @@ final class Custody {
         this.heldArcs = ArcSet.of(saved.arcs());
         this.recentArcs = ArcSet.of(saved.recentArcs());
         missingKeys.addLocations(saved.missingLocations());
-        this.forgottenKeys = new ForgottenKeys(saved.holderGroups());
         this.adopting = saved.adopting();
         // A restart continues the founding, so the keys and views that were saved since its start remain evidence.
         this.founding = context.views().getRosterPhase() == RosterPhase.FOUNDING;
         this.viewHistory = new ViewHistory(context, saved.recentViews());
+        List<HolderGroup> groups = new ArrayList<>(saved.holderGroups());
+        long savedStoreId = saved.storeIds().ownId();
+        if (savedStoreId != StoreIds.UNKNOWN_ID
+                && savedStoreId != context.getStore().getStoreId()) {
+            groups.addAll(viewHistory.createGroupsForRestoredStore(heldArcs));
+        }
+        this.forgottenKeys = new ForgottenKeys(groups, saved.storeIds().idsByHolderLocation());
+    }
+
+    ForgottenKeys getForgottenKeys() {
+        return forgottenKeys;
     }
 
     ArcSet getHeldArcs() {
@@ -97,6 +111,8 @@ final class Custody {
                         .skip(MAX_SAVED_GROUP_COUNT)
                         .map(HolderGroup::arc)
                         .toList()));
+        Map<Long, Long> storeIds = new TreeMap<>(listedKeys.getStoreIds());
+        storeIds.putAll(forgottenKeys.getStoreIds());
         return new SavedEvidence.Custody(
                 heldArcs.without(omittedArcs).listArcs(),
                 getRecentArcs().without(omittedArcs).listArcs(),
@@ -104,7 +120,8 @@ final class Custody {
                 groups.stream().limit(MAX_SAVED_GROUP_COUNT).toList(),
                 retainedExtent,
                 adopting,
-                viewHistory.listSnapshots());
+                viewHistory.listSnapshots(),
+                new StoreIds(context.getStore().getStoreId(), storeIds));
     }
 
     /** A network that has no roster yet has never had the nodes to save a chunk, so it needs no custody. */

@@ -1,8 +1,12 @@
 package org.zinder.zircon.core.repair;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
 
@@ -13,8 +17,39 @@ import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
 final class ForgottenKeys {
     private final List<HolderGroup> groups;
 
-    ForgottenKeys(List<HolderGroup> saved) {
+    /** The saved store ids of the holders that have advertised none since this node's start. */
+    private final Map<Long, Long> uncheckedIdsByLocation;
+
+    private final Map<Long, Long> checkedIdsByLocation = new HashMap<>(0);
+
+    ForgottenKeys(List<HolderGroup> saved, Map<Long, Long> storeIdsByLocation) {
         this.groups = new ArrayList<>(saved);
+        this.uncheckedIdsByLocation = new HashMap<>(storeIdsByLocation);
+    }
+
+    /** A holder that has returned with another store may lack each of its keys. */
+    void checkStoreId(long location, long storeId) {
+        if (!(uncheckedIdsByLocation.remove(location) instanceof Long savedId)) {
+            return;
+        }
+        checkedIdsByLocation.put(location, storeId);
+        if (savedId != storeId) {
+            groups.replaceAll(group -> group.holderLocations().contains(location)
+                    ? new HolderGroup(group.arc(), group.holderLocations(), Math.max(0, group.holderCount() - 1))
+                    : group);
+        }
+    }
+
+    /** The ids of the stores to which the groups refer. */
+    Map<Long, Long> getStoreIds() {
+        Map<Long, Long> idsByLocation = new HashMap<>(uncheckedIdsByLocation);
+        idsByLocation.putAll(checkedIdsByLocation);
+        idsByLocation
+                .keySet()
+                .retainAll(groups.stream()
+                        .flatMap(group -> group.holderLocations().stream())
+                        .collect(Collectors.toSet()));
+        return idsByLocation;
     }
 
     /** Whether a key with {@code holderCount} of {@code holderLocations} is at two compared nodes, or at all its holders. */
@@ -35,11 +70,14 @@ final class ForgottenKeys {
 
     /**
      * The arcs with keys that a comparison with {@code comparedLocations} may miss. Half of the holders must be
-     * compared, since a few may have lost their stores during the outage.
+     * compared, since a few may have lost chunks without a change of their store ids.
      */
     ArcSet findUnseenArcs(Set<Long> comparedLocations) {
+        Set<Long> checkedLocations = new HashSet<>(comparedLocations);
+        checkedLocations.removeAll(uncheckedIdsByLocation.keySet());
         return ArcSet.of(groups.stream()
-                .filter(group -> !isSeen(group.holderLocations(), group.holderCount(), comparedLocations)
+                .filter(group -> !(comparedLocations.containsAll(group.holderLocations())
+                                || isSeen(group.holderLocations(), group.holderCount(), checkedLocations))
                         || 2 * countAbsentNodes(group.holderLocations(), comparedLocations)
                                 > group.holderLocations().size())
                 .map(HolderGroup::arc)

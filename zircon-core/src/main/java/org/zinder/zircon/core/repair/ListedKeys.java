@@ -9,14 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
+import org.zinder.zircon.core.model.SavedEvidence.StoreIds;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSet;
 
@@ -140,6 +143,14 @@ final class ListedKeys {
                     .toList();
         }
         return holderGroups;
+    }
+
+    /** The ids of the stores that the neighbors had when they listed their keys. */
+    Map<Long, Long> getStoreIds() {
+        return view.getNeighbors().stream()
+                .filter(neighbor -> !provenSavedIndexes.isEmpty() && neighbor.getStoreId() != StoreIds.UNKNOWN_ID)
+                .collect(Collectors.toMap(
+                        neighbor -> neighbor.getMember().getLocation(), Neighbor::getStoreId, (first, _) -> first));
     }
 
     private record IndexRange(int firstIndex, int lastIndex, NodeSet holders) {

@@ -127,6 +127,10 @@ public final class Repair {
         scheduler.onInsertRefused();
     }
 
+    public void onStoreIdReported(Neighbor neighbor) {
+        custody.getForgottenKeys().checkStoreId(neighbor.getMember().getLocation(), neighbor.getStoreId());
+    }
+
     public void onChunkReported(Neighbor holder, long location) {
         if (context.getView().findIndex(holder) < 0
                 || !custody.addReport(location, holder.getMember().id())) {

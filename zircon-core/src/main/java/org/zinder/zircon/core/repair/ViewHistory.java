@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Arc;
@@ -16,6 +17,7 @@ import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
 import org.zinder.zircon.core.model.SavedEvidence.ViewSnapshot;
 import org.zinder.zircon.core.placement.NeighborView;
 
@@ -29,6 +31,10 @@ final class ViewHistory {
 
     private static final long MIN_SPACING_NANOS = Duration.ofSeconds(5).toNanos();
     private static final int MAX_VIEW_COUNT = 24;
+    private static final int RESTORED_PART_COUNT = 16;
+
+    /** A key must be seen at two holders, so this allows one absent node. */
+    private static final int RESTORED_HOLDER_COUNT = 3;
 
     private final RepairContext context;
     private final List<ViewSnapshot> initialSnapshots;
@@ -98,6 +104,30 @@ final class ViewHistory {
                         initialSnapshots.stream().map(snapshot -> findAbsentReplicas(snapshot, returnedLocations)))
                 .flatMap(arcsByLocation -> arcsByLocation.entrySet().stream())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, ArcSet::union));
+    }
+
+    /**
+     * Groups that stand for the keys that the replicas of the last saved view received after a backup of this node. They
+     * count as seen only if at most one of those replicas is absent.
+     */
+    List<HolderGroup> createGroupsForRestoredStore(ArcSet arcs) {
+        if (initialSnapshots.isEmpty()) {
+            return List.of();
+        }
+        int rankCount = context.getView().getReplicaCount() / Color.COUNT;
+        return arcs.listArcs().stream()
+                .flatMap(arc -> IntStream.range(0, RESTORED_PART_COUNT)
+                        .mapToObj(part -> arc.getParts(part, part, RESTORED_PART_COUNT))
+                        .filter(part -> arc.contains(part.start())))
+                .map(part -> new HolderGroup(
+                        part,
+                        initialSnapshots.getLast().locationsByColor().stream()
+                                .flatMap(locations -> locations.stream()
+                                        .filter(location -> findClosestArc(locations, location, rankCount)
+                                                .overlaps(part)))
+                                .toList(),
+                        RESTORED_HOLDER_COUNT))
+                .toList();
     }
 
     /** Forgets the replaced views in {@code arcs}, whose keys are known to have custodians. */

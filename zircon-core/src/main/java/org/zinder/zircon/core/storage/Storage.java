@@ -156,6 +156,10 @@ public final class Storage {
         switch (notice) {
             case StorageNotice.Range(StorageRange range) -> views.onRangeReported(sender, range);
             case StorageNotice.ChunksLost() -> views.onChunkLossReported(sender);
+            case StorageNotice.StoreId(long storeId) -> {
+                sender.setStoreId(storeId);
+                repair.onStoreIdReported(sender);
+            }
             case StorageNotice.ReplicaExtent(Extent extent) -> views.onReplicaExtentReported(sender, extent);
             case StorageNotice.ChunkStored(long location) -> repair.onChunkReported(sender, location);
         }

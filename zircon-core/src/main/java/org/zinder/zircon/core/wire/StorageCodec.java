@@ -43,6 +43,7 @@ final class StorageCodec {
     private static final int CHUNKS_LOST = 2;
     private static final int REPLICA_EXTENT = 3;
     private static final int CHUNK_STORED = 4;
+    private static final int STORE_ID = 5;
 
     private StorageCodec() {}
 
@@ -157,6 +158,8 @@ final class StorageCodec {
     static WireWriter writeNotice(WireWriter writer, StorageNotice notice) {
         return switch (notice) {
             case StorageNotice.ChunksLost() -> writer.writeByte(CHUNKS_LOST);
+            case StorageNotice.StoreId(long storeId) ->
+                writer.writeByte(STORE_ID).writeLong(storeId);
             case StorageNotice.ReplicaExtent(Extent extent) -> writeExtent(writer.writeByte(REPLICA_EXTENT), extent);
             case StorageNotice.ChunkStored(long location) ->
                 writer.writeByte(CHUNK_STORED).writeLong(location);
@@ -176,6 +179,7 @@ final class StorageCodec {
             case CHUNKS_LOST -> new StorageNotice.ChunksLost();
             case REPLICA_EXTENT -> new StorageNotice.ReplicaExtent(readExtent(reader));
             case CHUNK_STORED -> new StorageNotice.ChunkStored(reader.readLong());
+            case STORE_ID -> new StorageNotice.StoreId(reader.readLong());
             default -> throw WireReader.createTagError("storage notice", tag);
         };
     }

@@ -36,6 +36,7 @@ class StorageCodecTest {
     void everyStorageMessageSurvivesARoundTripWithinTheSizeLimit() {
         List<Message> messages = new ArrayList<>(List.of(
                 new StorageNotice.ChunksLost(),
+                new StorageNotice.StoreId(-2),
                 new StorageNotice.ChunkStored(-1),
                 new StorageNotice.ReplicaExtent(new Extent(1, 2)),
                 new StorageNotice.Range(new StorageRange(new Extent(3, 4), 5, true))));

@@ -99,6 +99,10 @@ final class FileStateStore implements StateStore, AutoCloseable {
             // Release 0.2.0 wrote neither of these.
             fields.putIfAbsent("pendingSeed", fields.stringNode(""));
             fields.putIfAbsent("confined", fields.booleanNode(false));
+            // The first builds of 0.3.0 wrote no store ids.
+            if (fields.path("evidence").path(0) instanceof ObjectNode evidence) {
+                evidence.putIfAbsent("storeIds", JSON.valueToTree(SavedEvidence.StoreIds.UNKNOWN));
+            }
             return JSON.treeToValue(fields, StoredState.class).toSavedState();
         } catch (JacksonException | IllegalArgumentException exception) {
             throw createDamageError(file, exception);
@@ -154,7 +158,8 @@ final class FileStateStore implements StateStore, AutoCloseable {
                                 List.of(),
                                 custody.retainedExtent(),
                                 false,
-                                custody.recentViews())));
+                                custody.recentViews(),
+                                SavedEvidence.StoreIds.UNKNOWN)));
         initialState = state;
         try {
             writer.writeState(state);

@@ -23,7 +23,8 @@ record StoredEvidence(
         List<StoredHolderGroup> holderGroups,
         Extent retainedExtent,
         boolean adopting,
-        List<StoredView> recentViews) {
+        List<StoredView> recentViews,
+        SavedEvidence.StoreIds storeIds) {
     static StoredEvidence from(SavedEvidence evidence) {
         SavedEvidence.Roster roster = evidence.roster();
         SavedEvidence.Custody custody = evidence.custody();
@@ -39,7 +40,8 @@ record StoredEvidence(
                 custody.holderGroups().stream().map(StoredHolderGroup::from).toList(),
                 custody.retainedExtent(),
                 custody.adopting(),
-                custody.recentViews().stream().map(StoredView::from).toList());
+                custody.recentViews().stream().map(StoredView::from).toList(),
+                custody.storeIds());
     }
 
     SavedEvidence toSavedEvidence() {
@@ -62,7 +64,8 @@ record StoredEvidence(
                                 .toList(),
                         retainedExtent,
                         adopting,
-                        recentViews.stream().map(StoredView::toViewSnapshot).toList()));
+                        recentViews.stream().map(StoredView::toViewSnapshot).toList(),
+                        storeIds));
     }
 
     /** Jackson would also write the getters of an {@link Arc}. */

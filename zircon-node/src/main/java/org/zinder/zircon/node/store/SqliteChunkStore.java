@@ -38,6 +38,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private static final int MAX_DAMAGED_KEY_COUNT = 4096;
 
     private final SlotFile slots;
+    private final long storeId;
     private final Executor nodeThread;
     private final IndexReader lookups;
     private final IndexReader scans;
@@ -57,6 +58,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
             Executor nodeThread,
             LongSupplier nanoClock) {
         this.slots = slots;
+        this.storeId = StoreLayout.readStoreId(directory);
         this.nodeThread = nodeThread;
         this.lookups = new IndexReader(ioExecutor, this::reportFailure);
         this.scans = new IndexReader(ioExecutor, this::reportFailure);
@@ -165,6 +167,11 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
                 scan,
                 () -> callback.accept(scan.getSummaries()),
                 () -> callback.accept(Collections.nCopies(partCount, KeySummary.EMPTY)));
+    }
+
+    @Override
+    public long getStoreId() {
+        return storeId;
     }
 
     @Override

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.zinder.zircon.core.model.SavedEvidence.StoreIds;
 import org.zinder.zircon.node.identity.PrivateFiles;
 
 /** The files of a store and their share of the quota. The format is in docs/formats/chunk-store.md. */
@@ -60,5 +63,16 @@ final class StoreLayout {
             Files.deleteIfExists(directory.resolve(name));
         }
         PrivateFiles.syncDirectory(directory);
+    }
+
+    /** The slot file's creation time, which a copy does not preserve on Linux. */
+    static long readStoreId(Path directory) {
+        try {
+            BasicFileAttributes attributes =
+                    Files.readAttributes(directory.resolve(SLOT_FILE_NAME), BasicFileAttributes.class);
+            return attributes.creationTime().to(TimeUnit.NANOSECONDS);
+        } catch (IOException _) {
+            return StoreIds.UNKNOWN_ID;
+        }
     }
 }

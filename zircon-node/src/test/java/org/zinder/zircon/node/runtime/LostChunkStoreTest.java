@@ -9,6 +9,7 @@ import java.net.DatagramSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -55,7 +57,8 @@ class LostChunkStoreTest {
                     Extent.NONE,
                     false,
                     List.of(new SavedEvidence.ViewSnapshot(
-                            ARCS, List.of(List.of(1L), List.of(), List.of(), List.of())))));
+                            ARCS, List.of(List.of(1L), List.of(), List.of(), List.of()))),
+                    SavedEvidence.StoreIds.UNKNOWN));
 
     private DatagramSocket silentSeed;
     private DataDirectory layout;
@@ -133,6 +136,24 @@ class LostChunkStoreTest {
         }
         try (ZirconNode node = ZirconNode.start(loader.load(null), loader)) {
             assertThat(node.needsRestart()).isFalse();
+        }
+    }
+
+    @Test
+    void storeIdOutlastsWritesAndRestartsButNotACopy(@TempDir Path backupDirectory) throws IOException {
+        long storeId = readStoreId();
+        writeChunks(2);
+        assertThat(readStoreId()).isEqualTo(storeId);
+
+        Path slotFile = layout.getChunkStorePath().resolve("chunks-v1.dat");
+        Files.copy(
+                Files.move(slotFile, backupDirectory.resolve("backup")), slotFile, StandardCopyOption.COPY_ATTRIBUTES);
+        assertThat(readStoreId()).isNotEqualTo(storeId);
+    }
+
+    private long readStoreId() throws IOException {
+        try (SqliteChunkStore store = openStore(layout)) {
+            return store.getStoreId();
         }
     }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.core.host.StateStore.SavedState;
@@ -42,8 +44,8 @@ class StoredEvidenceTest {
                         new Extent(3, 4),
                         true,
                         List.of(new SavedEvidence.ViewSnapshot(
-                                List.of(new Arc(5, 6)),
-                                List.of(List.of(1L, -2L), List.of(), List.of(), List.of(3L))))));
+                                List.of(new Arc(5, 6)), List.of(List.of(1L, -2L), List.of(), List.of(), List.of(3L)))),
+                        new SavedEvidence.StoreIds(6, Map.of(-4L, 7L))));
         Path file = directory.resolve("state.json");
 
         FileStateStore.writeState(
@@ -52,5 +54,11 @@ class StoredEvidenceTest {
                         Color.RED, null, List.of(), List.of(), SizeHistory.UNKNOWN, null, null, false, evidence));
 
         assertThat(FileStateStore.readState(file).evidence()).isEqualTo(evidence);
+
+        Files.writeString(
+                file,
+                Files.readString(file).replace(",\"storeIds\":{\"ownId\":6,\"idsByHolderLocation\":{\"-4\":7}}", ""));
+        assertThat(FileStateStore.readState(file).evidence().custody().storeIds())
+                .isEqualTo(SavedEvidence.StoreIds.UNKNOWN);
     }
 }

@@ -29,6 +29,7 @@ public final class MemoryChunkStore implements ChunkStore {
     private final ToLongFunction<ChunkKey> costFunction;
     private final Set<ChunkKey> corruptKeys = new HashSet<>(0);
     private final List<ChunkKey> damagedKeys = new ArrayList<>(0);
+    private long storeId = 1;
     private long capacityBytes;
     private @Nullable Scheduler scheduler;
     /** The locations of {@link #chunks}, so that a search touches one array. */
@@ -127,6 +128,7 @@ public final class MemoryChunkStore implements ChunkStore {
 
     /** Fault: all chunks are lost. */
     public void wipeChunks() {
+        storeId++;
         locations = new long[0];
         chunks = new StampedChunk[0];
         corruptKeys.clear();
@@ -187,6 +189,11 @@ public final class MemoryChunkStore implements ChunkStore {
     }
 
     @Override
+    public long getStoreId() {
+        return storeId;
+    }
+
+    @Override
     public long getChunkCount() {
         return chunkCount;
     }
@@ -223,7 +230,7 @@ public final class MemoryChunkStore implements ChunkStore {
                 .schedule(latencyNanos, task);
     }
 
-    private void removeChunk(ChunkKey key) {
+    public void removeChunk(ChunkKey key) {
         int index = findIndex(key);
         if (index >= 0) {
             corruptKeys.remove(key);

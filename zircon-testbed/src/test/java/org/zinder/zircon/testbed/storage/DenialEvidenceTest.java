@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
@@ -323,15 +325,9 @@ class DenialEvidenceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 2, 5})
+    @ValueSource(ints = {0, 2, 5, 6, 11})
     void restartedReplicasDoNotDenyAChunkThatTheyOnlyListed(int wipedCount) {
         assertListedChunkOutlastsAnOutage(wipedCount);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a wiped holder counts as one that has the chunk", withExceptions = AssertionError.class)
-    void restartedReplicasDoNotDenyAListedChunkIfHalfOfItsHoldersAreWiped() {
-        assertListedChunkOutlastsAnOutage(6);
     }
 
     /** A join copies nothing, so after growth most replicas may only list a chunk. Its intact holders return last. */
@@ -439,8 +435,17 @@ class DenialEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "held custody outlasts the loss of single chunks", withExceptions = AssertionError.class)
-    void holdersWithDamagedStoresDoNotDenyAChunkWhileItsIntactHoldersAreAbsent() {
+    void restoredHoldersDoNotDenyAChunkWhileItsIntactHoldersAreAbsent() {
+        assertRestoredHoldersCauseNoDenial((store, _) -> store.wipeChunks());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the rollback of a file system keeps the store id", withExceptions = AssertionError.class)
+    void holdersOnRolledBackFileSystemsDoNotDenyAChunkWhileItsIntactHoldersAreAbsent() {
+        assertRestoredHoldersCauseNoDenial(MemoryChunkStore::removeChunk);
+    }
+
+    private static void assertRestoredHoldersCauseNoDenial(BiConsumer<MemoryChunkStore, ChunkKey> restoreBackup) {
         try (Archive archive = createArchive(20)) {
             archive.preloadChunks(1);
             List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
@@ -448,11 +453,15 @@ class DenialEvidenceTest {
             archive.network.runFor(SETTLE_TIME);
             for (SimulatedNode node : holders.subList(0, 7)) {
                 // The backup is from before the only chunk was saved.
-                node.getChunkStore().wipeChunks();
+                restoreBackup.accept(node.getChunkStore(), archive.keys.getFirst());
                 node.start();
             }
 
             assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 60)).doesNotContain(FetchResult.NOT_FOUND);
+
+            holders.subList(7, 12).forEach(SimulatedNode::start);
+            archive.network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
         }
     }
 
