@@ -1,6 +1,6 @@
 # A node keeps its custody after it has lost single chunks
 
-**Found by** an independent test of [the fix for deleted stores](bug-lost-store-keeps-custody.md). The second case below is open.
+**Found by** an independent test of [the fix for deleted stores](bug-lost-store-keeps-custody.md). The rollback of a file system is open.
 
 **Symptom.** On 19 nodes, a chunk's 12 holders stopped. Seven returned without the chunk, and it got 404 until the other five were back.
 
@@ -16,6 +16,10 @@ custody are a majority, and five absent ones are too few for the veto.
 
 **Fix for a restored or cut store.** After each commit that writes a record, the store copies its commit number and slot count to
 `chunks.watermark`, outside `chunks/`. A store that opens behind either is treated as a lost one. The kernel keeps that write after SIGKILL.
+
+**Fix for a restored data directory.** `state.json` has the creation time of the slot file, which `cp`, `tar` and `rsync` do not preserve. If that
+differs, the node votes only where at most one of its former fellow replicas is absent. Discarding its custody was rejected, since a network
+whose directories were all moved to another disk would then resolve no name.
 
 **Fix for a corrupt record.** The store reports the key. The node lists it until it has stored the chunk, or compared its keys with all
 but one of the replicas of its recent views and of those that have not been in view since its start. The location is saved.
@@ -42,7 +46,9 @@ states the node count.
 
 **Limits.**
 
-- A restore of the whole data directory restores the watermark too.
+- The rollback of a file system, or a restore that overwrites each file in place, keeps both the watermark and the store id. The node's disk is then
+  exactly that of one that stopped at the time of the backup. Its neighbors could tell only if they saved its commit number after each insert.
+  [Five such nodes](bug-arcs-without-majority.md) suffice.
 - After a power loss, the watermark may lack the last seconds.
 - A copy that is restored without its index is noticed only if it has fewer slots.
 - A record that is found damaged while the index is rebuilt or the file compacted reports no key.
@@ -50,5 +56,6 @@ states the node count.
   that it started with until it stops.
 - A node does not pass a corrupt key to its successors before it has restarted.
 
-**Tests.** `LostChunkStoreTest`, `StoreWatermarkTest` and `CorruptChunkDenialTest`. For the open case,
-`DenialEvidenceTest.holdersWithDamagedStoresDoNotDenyAChunkWhileItsIntactHoldersAreAbsent` is expected to fail.
+**Tests.** `LostChunkStoreTest`, `StoreWatermarkTest`, `CorruptChunkDenialTest` and
+`DenialEvidenceTest.restoredHoldersDoNotDenyAChunkWhileItsIntactHoldersAreAbsent`. For the open case,
+`holdersOnRolledBackFileSystemsDoNotDenyAChunkWhileItsIntactHoldersAreAbsent` is expected to fail.

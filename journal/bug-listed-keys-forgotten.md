@@ -17,10 +17,9 @@ of the list that have the same number of holders share one set, and the node ass
 **Cost.** After an outage, an arc with such a key gives retry-later for absent keys until half of its holders return, or a bulletin states the node count.
 With shared sets that can also happen when about half of the nodes near an arc stay away. `state.json` has up to 1,024 sets.
 
-**Open.** A wiped holder keeps its location, and counts as one that has the key. The first fix asked for two holders, and a second
-independent test wiped two. It now takes 6 of 12 wiped during the outage, with the other 6 still away
-(`restartedReplicasDoNotDenyAListedChunkIfHalfOfItsHoldersAreWiped`, expected to fail). An identifier of each store, saved with the
-holders, would close that. It needs a new field in the protocol, and was not built.
+**Wiped holders.** A wiped holder keeps its location, and counted as one that has the key. The first fix asked for two holders, and a second
+independent test wiped two. Asking for half left the case of six. A node now saves each holder's store id too, and a holder that returns with another
+id no longer counts as one of the two.
 
 **Tests.** `DenialEvidenceTest.restartedReplicasDoNotDenyAChunkThatTheyOnlyListed` and `ForgottenKeysTest`.
 `grownNetworkWorksAfterAnOutageFromWhichAFifthNeverReturns` checks that ordinary work goes on.

@@ -1,6 +1,6 @@
 # A name resolved to an older edition while a partition healed in stages
 
-**Found by** an independent test of the core. It is fixed in part.
+**Found by** an independent test of the core.
 
 **Symptom.** Of 32 nodes, a name's three holders in each of two colors were cut off for 60 s. They then regained the other two colors,
 but not their own. In two runs, 2 of 823 and 1 of 697 resolves gave the edition before an acknowledged one. In two more, 26 of 1,891
@@ -10,7 +10,7 @@ resolves of new names got 404.
 the edition. A fetch of a series key ended with the first two answers. A plain chunk is not affected, since its not-found covers all
 three routable colors.
 
-**Fix.** The fetch waits up to 2 s for the third answer. Another independent test then saw no older edition in 10,971 answers of
+**First fix.** The fetch waits up to 2 s for the third answer. Another independent test then saw no older edition in 10,971 answers of
 three runs, and no 404 in three more.
 
 **Cost.** Each step of a resolve takes as long as its slowest path, and 2 s longer if one path is silent or refuses.
@@ -18,9 +18,10 @@ three runs, and no 404 in three more.
 first resolve rose from 0.82-0.85 to 0.92-0.95 s. With one color unusable among 20 nodes, the fastest publication took 14 s instead of
 0.6, and groups of four rivals got retry-later for 18 of 108 publications instead of 1 of 54.
 
-**Open.** If the third path also fails or is later than that, the two misled colors still decide. Requiring all three would let one
-refusing node block a name. The fix of the cause is that a returning node confirms and denies nothing until its substitutes know of it.
-That was not built: 16 simulations of the partition did not show the bug, so such a change had no test.
+**Fix of the cause.** If the third path also failed, the two misled colors still decided. A trace showed the mirror case too: a substitute
+coordinates, and the returned nodes deny. Each node now advertises where it takes itself for a replica, and the holders that reach it
+[report the keys](bug-moving-partition-denial.md) whose inserts omitted it. The wait for the third path stays, since such a report is not acknowledged.
 
 **Tests.** `NameTest.twoColorsThatMissedAnEditionDoNotOutvoteTheThird` places the copies as that partition would.
-`twoColorsThatMissedAnEditionDoNotOutvoteAThirdThatRefuses` is expected to fail.
+`SilentReplicaTest.nodesThatTakeThemselvesForReplicasDoNotDenyAnInsertThatOmittedThem` inserts during the partition, and probes every node.
+It replaces an expected failure that wrote to the disks directly, and so bypassed the insert.

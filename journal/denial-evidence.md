@@ -33,7 +33,7 @@ A false not-found needs one of three things, and each has its own rule.
 
 The invariant is that **a node with current custody stores or lists every saved key of the arc.**
 
-- It receives each new insert, as before.
+- It receives each new insert, or [a report of it](bug-moving-partition-denial.md).
 - It forgets a listed key only when all its holders have answered without it. So neither growth nor a cut unlists a key.
 - A restart loses the list, so it [saves the holders](bug-listed-keys-forgotten.md), and votes only where they are seen.
 - Its successor sees the key at two holders, or inherits it. One liar can neither hide nor invent it.

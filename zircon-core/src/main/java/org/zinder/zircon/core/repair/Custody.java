@@ -46,6 +46,9 @@ final class Custody {
     /** Those of them in whose replica set it has stayed, intact and without a store fault. */
     private ArcSet currentArcs = ArcSet.EMPTY;
 
+    /** The recent arcs of the saved state that have not been current since the start. */
+    private ArcSet unconfirmedArcs;
+
     private boolean adopting;
     private boolean founding;
 
@@ -59,6 +62,7 @@ final class Custody {
         this.context = context;
         this.heldArcs = ArcSet.of(saved.arcs());
         this.recentArcs = ArcSet.of(saved.recentArcs());
+        this.unconfirmedArcs = recentArcs;
         missingKeys.addLocations(saved.missingLocations());
         this.adopting = saved.adopting();
         // A restart continues the founding, so the keys and views that were saved since its start remain evidence.
@@ -206,6 +210,7 @@ final class Custody {
         heldArcs = heldArcs.union(arcs);
         recentArcs = recentArcs.union(arcs);
         currentArcs = getCurrentArcs().union(arcs);
+        unconfirmedArcs = unconfirmedArcs.without(arcs);
         faultCount = context.getStore().getFaultCount();
     }
 
@@ -251,6 +256,15 @@ final class Custody {
     /** The arcs of which most of a recent replica set is neither this node nor among {@code comparedLocations}. */
     ArcSet findOrphanedArcs(Collection<Long> comparedLocations) {
         return viewHistory.findOrphanedArcs(addOwnLocation(comparedLocations));
+    }
+
+    /** The arcs of which this node had custody until an outage, and in which every chunk has two compared holders. */
+    ArcSet findResumableArcs(Collection<Long> comparedLocations) {
+        ArcSet arcs = unconfirmedArcs.intersect(getRecentArcs());
+        return arcs.isEmpty()
+                ? arcs
+                : arcs.intersect(viewHistory.findArcsWithPresentHolders(addOwnLocation(comparedLocations)))
+                        .without(findUnseenArcs(comparedLocations));
     }
 
     private Set<Long> addOwnLocation(Collection<Long> locations) {

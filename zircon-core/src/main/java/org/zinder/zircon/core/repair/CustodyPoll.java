@@ -62,7 +62,8 @@ final class CustodyPoll {
     /**
      * The requested locations that a majority of k nodes hold, where current custody counts for half of that majority. Only
      * a node whose keys were compared counts, so one with a failed disk does not. Two of them must have recent custody,
-     * unless they are so many that no two others can have passed it on.
+     * unless they are so many that no two others can have passed it on. After an outage, over a third of k suffice where
+     * too few nodes are absent to hide a chunk.
      */
     ArcSet getGrantedArcs(Custody own) {
         int majority = view.getReplicaCount() / 2 + 1;
@@ -90,6 +91,8 @@ final class CustodyPoll {
                 });
         votes.addAll(heldVotes);
         return ArcSet.findCoveredArcs(votes, majority)
+                .union(ArcSet.findCoveredArcs(heldVotes, view.getReplicaCount() / 3 + 1)
+                        .intersect(own.findResumableArcs(reconciliation.listComparedLocations())))
                 .intersect(ArcSet.findCoveredArcs(recentVotes, 2))
                 .union(ArcSet.findCoveredArcs(heldVotes, view.getReplicaCount() - 1))
                 .intersect(ArcSet.of(requestedArcs))

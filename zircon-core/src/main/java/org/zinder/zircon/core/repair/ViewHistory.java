@@ -130,6 +130,28 @@ final class ViewHistory {
                 .toList();
     }
 
+    /**
+     * The locations of the saved views at which any k nodes of the neighborhood include two of {@code presentLocations}, so
+     * that every chunk has two present holders.
+     */
+    ArcSet findArcsWithPresentHolders(Set<Long> presentLocations) {
+        int replicaCount = context.getView().getReplicaCount();
+        ArcSet knownArcs = ArcSet.EMPTY;
+        ArcSet depletedArcs = ArcSet.EMPTY;
+        for (ViewSnapshot snapshot : initialSnapshots) {
+            List<ArcSet> absentArcs = snapshot.locationsByColor().stream()
+                    .flatMap(locations -> locations.stream()
+                            .filter(location -> !presentLocations.contains(location))
+                            .map(location ->
+                                    ArcSet.of(findClosestArc(locations, location, 2 * replicaCount / Color.COUNT))))
+                    .toList();
+            knownArcs = knownArcs.union(ArcSet.of(snapshot.arcs()));
+            depletedArcs = depletedArcs.union(
+                    ArcSet.findCoveredArcs(absentArcs, replicaCount - 1).intersect(ArcSet.of(snapshot.arcs())));
+        }
+        return knownArcs.without(depletedArcs);
+    }
+
     /** Forgets the replaced views in {@code arcs}, whose keys are known to have custodians. */
     void removeArcs(ArcSet arcs) {
         for (int index = 0; index < entries.size() - 1; index++) {

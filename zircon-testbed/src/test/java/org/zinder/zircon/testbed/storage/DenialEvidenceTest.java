@@ -518,7 +518,6 @@ class DenialEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an arc has too few custodians left for a vote", withExceptions = AssertionError.class)
     void everyArcDeniesAbsentKeysAfterAnOutageFromWhichAFifthNeverReturns() {
         try (Archive archive = new Archive(1, 20, SimulatedNetwork::useSingleShard)) {
             SimulatedNetwork network = archive.network;
@@ -534,6 +533,22 @@ class DenialEvidenceTest {
                                     archive.drawNode(), archive.createChunk().getKey()))
                             .limit(200))
                     .containsOnly(FetchResult.NOT_FOUND);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "an arc has too few custodians left for a vote", withExceptions = AssertionError.class)
+    void arcDeniesAbsentKeysAfterAnOutageFromWhichEightCustodiansNeverReturn() {
+        try (Archive archive = createArchive(40)) {
+            ChunkKey key = archive.createChunk().getKey();
+            List<SimulatedNode> lost = archive.listClosestNodes(key, 2);
+            archive.network.getNodes().forEach(SimulatedNode::crash);
+            archive.network.getNodes().stream()
+                    .filter(node -> !lost.contains(node))
+                    .forEach(SimulatedNode::start);
+            archive.network.runFor(SETTLE_TIME);
+
+            assertThat(archive.network.fetch(archive.drawNode(), key)).isEqualTo(FetchResult.NOT_FOUND);
         }
     }
 

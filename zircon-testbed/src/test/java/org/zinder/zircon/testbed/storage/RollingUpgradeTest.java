@@ -18,6 +18,8 @@ import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.QuorumNotice;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.RosterPhase;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.wire.Hello;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
@@ -91,6 +93,30 @@ class RollingUpgradeTest {
         }
     }
 
+    /** An upgraded node is in this phase only if it happens to hear from two established nodes before it founds. */
+    private void restartAsJoining(List<SimulatedNode> restarted) {
+        for (SimulatedNode node : restarted) {
+            node.stop();
+            SavedState state = Objects.requireNonNull(node.getStateStore().load());
+            SavedEvidence evidence = new SavedEvidence(
+                    new SavedEvidence.Roster(RosterPhase.JOINING, 0, List.of(), List.of(), true),
+                    state.evidence().custody());
+            node.getStateStore()
+                    .save(new SavedState(
+                            state.color(),
+                            state.entrySeed(),
+                            state.guards(),
+                            List.of(),
+                            state.sizeHistory(),
+                            state.bulletin(),
+                            null,
+                            false,
+                            evidence));
+        }
+        restarted.forEach(SimulatedNode::start);
+        archive.network.runFor(Duration.ofSeconds(10));
+    }
+
     private void upgradeNodes(List<SimulatedNode> upgraded, Duration pause) {
         upgraded.forEach(node -> upgradedMembers.add(node.getMember()));
         restartWithoutEvidence(upgraded);
@@ -146,6 +172,7 @@ class RollingUpgradeTest {
     void oneOfTwoSeedsCanLeaveRightAfterMostNodesHaveFollowedThem() {
         upgradeNodes(nodes.subList(0, 2), SETTLE_TIME);
         upgradeNodes(nodes.subList(2, 18), Duration.ofSeconds(5));
+        restartAsJoining(nodes.subList(2, 18));
         nodes.get(0).stop();
 
         assertOrdinaryWorkSucceeds();
