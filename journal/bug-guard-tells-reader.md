@@ -30,5 +30,9 @@ takes 3.5 MB/s, which each node would have to send all the time: 300 GB a day, a
 
 The guess from the handshake's timing, whose limit is 60%, was 62.3% of 345 trials on `mixed` at 200 nodes, with and without
 the fix, and 56.9% of 1,810 at 1,000 nodes. The audit measures it on an idle network. With the patch's decoys running, it was
-86.8%. That guess and the 51% to 52% of cache timing have no test that is expected to fail, because a quick run cannot tell
-them from their limits.
+86.8%. `audit origin` now reports that figure during downloads too (`AuditTest.handshakeTimingDuringDownloads…`, expected to fail). An owner
+closes a used tunnel as soon as its replacement exists. Delaying that close was not built, because the count and the download itself reveal the owner anyway.
+
+The 51% to 52% of cache timing are within their limit of 55%. A hit replays the first fetch's latency, including a wait at the holder
+(`PathCacheTest.hitDoesNotShowThatTheFirstFetchWaitedInAQueue`, expected to fail). Only a fetch from the holder shows the present latency, and the cache
+exists to avoid that fetch. [The alternatives](privacy-audit.md#chunks-that-were-loaded-in-a-burst) leak more.

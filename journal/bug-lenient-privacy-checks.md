@@ -9,9 +9,12 @@ check followed a key only from the exit on. `AuditTest` did not run `mixed`, and
 **Fix.** The client gives a 422 the cause `MalformedContentException`, which the fuzz target requires. The linking check
 follows the keys of a node with a reader invite. `AuditTest` runs `origin` on `mixed`.
 
-**Test.** `FetchTraceTest.queryThatAReaderSendsOutsideHerTunnelsIsLinked`.
+A ring node's probe of a key that it has fetched looked like one of its repair. Tunnels now copy the keys of inserts and counts too, so
+only the client has its instance of a key, and the check follows that.
 
-**Open.** A ring node's probe of a key that it has fetched looks like one of its repair
-(`probeThatARingNodeSendsForItsOwnFetchIsLinked`, expected to fail). `AuditTest` still adds the sampling error to the limit,
+**Test.** `FetchTraceTest.queryThatAReaderSendsOutsideHerTunnelsIsLinked`, `probeThatARingNodeSendsForItsOwnFetchIsLinked` and
+`probeOfTheStoredKeyByTheFetchingNodeIsNotLinked`.
+
+**Open.** `AuditTest` still adds the sampling error to the limit,
 because even 500 downloads, which take 3 minutes, did not separate 68% from 70%. Only `zircon audit` enforces the limit
 itself.

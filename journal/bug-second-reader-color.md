@@ -16,6 +16,10 @@ another of the same network. The error for a damaged state says what deleting it
 **Cost.** A reader with a data directory leaves her color and entry seed in her home directory. A data directory that already
 has another color than that record is refused.
 
-**Open.** Nothing connects two accounts or devices at one address. A volunteer's color is in its certificate, so one that is
-added after a reader cannot take hers. Its first start [contacts all colors](bug-unreachable-volunteer-contacts.md) in any
-case. `SharedAddressTest.readersAtOneAddressContactOneColor` and `LaterVolunteerTest` are expected to fail.
+**Open.** Nothing connects two accounts or devices at one address (`SharedAddressTest.readersAtOneAddressContactOneColor`, expected to fail).
+All that they share is the public address, and a host behind NAT learns that only from its first seed, which then has it. One color for
+all readers of a network would fix it. But existing readers cannot change theirs, and one color would carry all stems.
+
+A volunteer's color is in its certificate, so an unreachable one that is added after a reader cannot take hers. It now
+[opens no tunnel](bug-volunteer-reads-in-second-color.md), but its links give her address to its color (`LaterVolunteerTest`, expected to fail).
+Stopping her too was rejected: a tester that fails a volunteer's test on purpose could then lock the reader out for good.

@@ -8,9 +8,9 @@
 
 **Fix.** The argument is an owner-only file that redirects to the address. The file holds only the code, and a later `open` deletes it.
 
-The address of `open --player` is still an argument of the player. mpv 0.35 refuses `--playlist=-` together with
-`--access-references=no`, which the reader needs more.
+The address of `open --player` was an argument of the player too. The documented command now pipes it to `--playlist=-`. A first attempt failed,
+because mpv 0.35 refuses that option after `--access-references=no`. It accepts it before, and still follows no reference in the file (`PlayerCommandTest`).
 
 **Cost.** A sandboxed browser that cannot read hidden directories needs the printed address pasted.
 
-**Test.** `TransferCommandsTest.browserGetsTheSignInCodeInAnOwnerOnlyFile…`. `PlayerArgumentsTest` is expected to fail.
+**Test.** `TransferCommandsTest.browserGetsTheSignInCodeInAnOwnerOnlyFile…` and `PlayerArgumentsTest`.

@@ -45,7 +45,7 @@ final class EmbeddedNode {
             throw new CommandException(
                     ExitCode.FAILURE,
                     "cannot keep the guards in " + stateDirectory
-                            + "; make it writable, or select another directory with $XDG_STATE_HOME or --data-dir",
+                            + "; make it writable, or add --data-dir DIR, which keeps your color",
                     e);
         }
     }
@@ -67,8 +67,8 @@ final class EmbeddedNode {
                         ExitCode.RETRY_LATER,
                         "retry later: could not join the invite's network within " + JOIN_TIMEOUT.toSeconds()
                                 + " s. If the seeds have moved, get a new invite or add --seed HOST:PORT."
-                                + " To try the seeds of another color, change to another internet address and delete "
-                                + statePaths + "; at this address, the former seeds could see what you read");
+                                + " To try the seeds of another color: " + StatusReport.COLOR_RESET_ADVICE
+                                + " At this address, the former seeds could see what you read");
             }
             Thread.sleep(POLL_INTERVAL);
         }

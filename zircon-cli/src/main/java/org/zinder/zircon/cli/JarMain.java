@@ -4,6 +4,8 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -17,16 +19,29 @@ public final class JarMain {
     private JarMain() {}
 
     public static void main(String[] arguments) throws IOException {
+        deletePerformanceData();
         HotSpotDiagnosticMXBean diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         if (CRASH_OPTION_NAMES.stream()
                 .anyMatch(name -> diagnostics.getVMOption(name).getOrigin() == VMOption.Origin.DEFAULT)) {
             System.err.println(
                     "zircon: a crash of this JVM would write links and requests to disk; run bin/zircon, or add"
                             + " these options before -jar: -XX:ErrorFile=" + ProcessBuilder.Redirect.DISCARD.file()
-                            + " -XX:-CreateCoredumpOnCrash -XX:-DumpReplayDataOnError");
+                            + " -XX:-CreateCoredumpOnCrash -XX:-DumpReplayDataOnError -XX:-UsePerfData");
             System.exit(ExitCode.BAD_INPUT.getValue());
         }
         CoreDumps.disableCoreDumps();
         ZirconCommand.main(arguments);
+    }
+
+    /** Without {@code -XX:-UsePerfData}, the JVM writes its arguments to a file that outlasts a kill. Windows deletes it itself. */
+    private static void deletePerformanceData() throws IOException {
+        String system = System.getProperty("os.name");
+        Path file = Path.of(
+                system.equals("Linux") ? "/tmp" : System.getProperty("java.io.tmpdir"),
+                "hsperfdata_" + System.getProperty("user.name"),
+                Long.toString(ProcessHandle.current().pid()));
+        if (!system.startsWith("Windows") && Files.isWritable(file)) {
+            Files.deleteIfExists(file);
+        }
     }
 }

@@ -146,6 +146,28 @@ class LauncherProcessTest {
     }
 
     @Test
+    void jarKeepsItsArgumentsOutOfTheTemporaryDirectory() throws Exception {
+        assertThat(startShell("mkfifo \"$HOME/pipe\"").waitFor()).isZero();
+        Process process = startShell(
+                "exec \"$HOME/runtime/bin/java\" -XX:ErrorFile=/dev/null -XX:-CreateCoredumpOnCrash"
+                        + " -XX:-DumpReplayDataOnError -jar \"$HOME/lib/zircon.jar\" get $LINK --invite \"$HOME/pipe\"");
+        try (OutputStream _ = Files.newOutputStream(archive.resolve("pipe"))) {
+            assertThat(Path.of("/tmp/hsperfdata_" + System.getProperty("user.name"), Long.toString(process.pid())))
+                    .doesNotExist();
+        }
+    }
+
+    /** Another {@code $XDG_STATE_HOME} would give the reader a second color. */
+    @Test
+    void unwritableStateDirectoryGetsOnlyAdviceThatKeepsTheColor() throws Exception {
+        assertThat(startShell(
+                                "ZIRCON_DATA_DIR= XDG_STATE_HOME=\"$HOME/invite\" exec zircon get $LINK --invite \"$HOME/invite\"")
+                        .waitFor())
+                .isOne();
+        assertThat(readOutput()).contains("--data-dir").doesNotContain("XDG_STATE_HOME");
+    }
+
+    @Test
     void commandFailsIfAllStandardStreamsAreClosed() throws Exception {
         assertThat(startShell("zircon --version <&- 2>&-").waitFor()).isZero();
         assertThat(startShell("zircon --version <&- >&- 2>&-").waitFor()).isOne();

@@ -116,9 +116,16 @@ public final class ProtocolNode {
         }
     }
 
-    /** Another process of this reader has found that two colors have her address, so this one stops reading too. */
-    public void markColorConflict() {
-        peers.markColorConflict();
+    /**
+     * {@code hasConflict} says that another node of this user has given her address to another color. A reader then stops for
+     * good, and a volunteer has no tunnels while it lacks a ring position ({@code unlinkable}).
+     */
+    public void setSharedColorConflict(boolean hasConflict) {
+        if (peers.getSelf().role() != Role.READER) {
+            tunnels.setColorConflict(hasConflict);
+        } else if (hasConflict) {
+            peers.markColorConflict();
+        }
     }
 
     /** See {@link BulletinGossip#offerBulletin}. It may precede {@link #start}. */
@@ -171,7 +178,7 @@ public final class ProtocolNode {
                 ring.getNetworkSize(),
                 ring.isNetworkIntact(),
                 peers.hasInviteConflict(),
-                peers.hasColorConflict(),
+                peers.hasColorConflict() || tunnels.isStoppedByColorConflict(),
                 bulletins.getStatus(),
                 storageStatus,
                 counters.toMap());

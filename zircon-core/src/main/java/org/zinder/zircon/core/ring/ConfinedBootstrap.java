@@ -45,9 +45,6 @@ final class ConfinedBootstrap {
 
     private static final int HEDGED_SEED_COUNT = 3;
 
-    /** In a smaller network, a volunteer's own color may have no node left that can test its reachability. */
-    private static final int MIN_CONFINED_START_NETWORK_SIZE = 64;
-
     /** Enough for a volunteer's saved guards and the seeds of its color to answer. */
     private static final Duration CONFINED_START_TIMEOUT = Duration.ofSeconds(15);
 
@@ -101,7 +98,7 @@ final class ConfinedBootstrap {
      * answers, the confinement ends and {@code onConfinementEnded} runs.
      */
     void startAsVolunteer(StateStore.SavedState state, Runnable onConfinementEnded) {
-        if (!state.confined() || state.sizeHistory().peak() < MIN_CONFINED_START_NETWORK_SIZE) {
+        if (!state.confined()) {
             return;
         }
         peers.confine(List.of());

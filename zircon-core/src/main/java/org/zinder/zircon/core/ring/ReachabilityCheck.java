@@ -20,7 +20,7 @@ import org.zinder.zircon.core.support.Backoff;
 /**
  * Decides whether a volunteer takes its ring position. A random node without a link to it dials its public address,
  * first unannounced and then after a hole punch. The first nodes of a network have no such tester: they assume that
- * they are reachable, and test it once the network has grown.
+ * they are reachable, unless their {@link PortMapping} excludes that, and test it once the network has grown.
  */
 final class ReachabilityCheck {
     private static final Duration RECHECK_INTERVAL = Duration.ofHours(1);
@@ -132,15 +132,31 @@ final class ReachabilityCheck {
             startTest(tester, own);
             return;
         }
-        if (result == TesterSelector.Failure.NO_UNCONTACTED_NODE
-                && !peers.isOnRing()
-                && ++untestedRoundCount >= MAX_UNTESTED_ROUNDS) {
-            boolean untested = verifiedAddress == null && !peers.isConfined();
-            setReachability(
-                    untested ? Reachability.DIRECT : Reachability.NONE,
-                    !untested && (unreachable || !host.transport().isOverloaded()));
+        if (result == TesterSelector.Failure.NO_UNCONTACTED_NODE) {
+            decideWithoutTester();
         }
         finishInconclusiveRound();
+    }
+
+    /** A ring position gives all colors this node's address, so a confined node takes one only on evidence. */
+    private void decideWithoutTester() {
+        PortMapping mapping =
+                PortMapping.classifyMapping(peers, host.transport().getLocalPort());
+        if (peers.isOnRing()) {
+            if (verifiedAddress == null
+                    && mapping == PortMapping.ENDPOINT_DEPENDENT
+                    && peers.getPeers().stream().allMatch(Peer::isOutbound)) {
+                setReachability(Reachability.NONE, true);
+            }
+        } else if (++untestedRoundCount >= MAX_UNTESTED_ROUNDS) {
+            boolean assumedReachable = verifiedAddress == null
+                    && (peers.isConfined()
+                            ? mapping == PortMapping.ENDPOINT_INDEPENDENT
+                            : mapping != PortMapping.ENDPOINT_DEPENDENT);
+            setReachability(
+                    assumedReachable ? Reachability.DIRECT : Reachability.NONE,
+                    !assumedReachable && (unreachable || !host.transport().isOverloaded()));
+        }
     }
 
     private void startTest(TesterSelector.Tester tester, Contact own) {

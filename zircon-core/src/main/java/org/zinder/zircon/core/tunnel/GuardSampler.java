@@ -53,15 +53,15 @@ final class GuardSampler implements GuardSource {
 
     /** The low bits of the location are random, so the lookup looks like that of a draw. */
     @Override
-    public void checkListed(Contact contact, Consumer<Boolean> callback) {
+    public void checkListed(Contact contact, Consumer<Listing> callback) {
         long location = contact.getLocation() ^ Integer.toUnsignedLong(random.nextInt());
-        directory.lookUpCandidates(
-                null,
-                location,
-                candidates -> callback.accept(candidates.stream()
-                        .map(SignedContact::contact)
-                        .anyMatch(listed -> listed.id().equals(contact.id())
-                                && listed.address().equals(contact.address()))));
+        directory.lookUpCandidates(null, location, candidates -> {
+            boolean isListed = candidates.stream()
+                    .map(SignedContact::contact)
+                    .anyMatch(listed ->
+                            listed.id().equals(contact.id()) && listed.address().equals(contact.address()));
+            callback.accept(isListed ? Listing.LISTED : candidates.isEmpty() ? Listing.NO_ANSWER : Listing.ABSENT);
+        });
     }
 
     /**

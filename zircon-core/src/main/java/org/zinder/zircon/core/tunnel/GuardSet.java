@@ -241,8 +241,9 @@ final class GuardSet {
             dialGuard(guard);
         } else if (online) {
             guard.onDialStarted();
-            source.checkListed(guard.getContact(), listed -> {
-                if (listed) {
+            source.checkListed(guard.getContact(), listing -> {
+                guard.recordListing(listing);
+                if (listing == GuardSource.Listing.LISTED) {
                     dialGuard(guard);
                 } else {
                     guard.onDialEnded(null);
@@ -292,11 +293,29 @@ final class GuardSet {
         long capacity = MAX_SAMPLE_SIZE
                 - sample.size()
                 + sample.stream().filter(this::isDroppable).count();
+        if (capacity < missingCount) {
+            checkDepartures();
+        }
         while (openDrawCount < Math.min(missingCount, capacity)
                 && !scheduleIfPending(drawAtNanos - host.scheduler().getNanoTime())) {
             openDrawCount++;
             // In a small network the only nodes that this one can reach may all exceed the load bound.
             source.drawGuard(selectFirstHop(), !lastDrawFailed, this::isDrawable, this::onDrawn);
+        }
+    }
+
+    /** Looks up the failed entries that a full sample could drop. */
+    private void checkDepartures() {
+        for (SampledGuard guard : sample) {
+            if (hasEnoughFailures(guard)
+                    && !isDroppable(guard)
+                    && !scheduleIfPending(guard.getDepartureCheckWaitNanos())) {
+                guard.deferDepartureCheck(MAX_RETRY_DELAY_WHILE_INCOMPLETE);
+                source.checkListed(guard.getContact(), listing -> {
+                    guard.recordListing(listing);
+                    alarm.runWithin(0);
+                });
+            }
         }
     }
 
@@ -318,7 +337,16 @@ final class GuardSet {
                         .orElse(true);
     }
 
+    /**
+     * A silent guard that is still on the ring keeps its entry, or a provider could block guards until its own is drawn. That
+     * excludes one behind NAT, because this node's own NAT may defeat every hole punch.
+     */
     private boolean isDroppable(SampledGuard guard) {
+        return hasEnoughFailures(guard)
+                && (guard.hasDeparted() || guard.getContact().needsHolePunch());
+    }
+
+    private boolean hasEnoughFailures(SampledGuard guard) {
         return guard.getFailureCount() >= (linked.size() < SUFFICIENT_COUNT ? 1 : EXPIRED_FAILURE_COUNT);
     }
 

@@ -8,6 +8,13 @@ import org.zinder.zircon.core.model.Contact;
 
 /** A source of new guards. */
 interface GuardSource {
+    /** Whether the ring neighbors of a node list it at its known address. */
+    enum Listing {
+        LISTED,
+        ABSENT,
+        NO_ANSWER
+    }
+
     /**
      * Calls back, never inside this call, with a random verified node of this node's color that {@code filter} accepts, or
      * with null.
@@ -22,5 +29,5 @@ interface GuardSource {
             Consumer<@Nullable Contact> callback);
 
     /** Calls back, never inside this call, with whether a lookup lists {@code contact} at its address. */
-    void checkListed(Contact contact, Consumer<Boolean> callback);
+    void checkListed(Contact contact, Consumer<Listing> callback);
 }

@@ -28,6 +28,8 @@ final class SampledGuard {
     private long retryDelayNanos;
     private int failureCount;
     private long countFailureAtNanos;
+    private boolean departed;
+    private long departureCheckAtNanos;
 
     SampledGuard(Host host, Contact contact, int failureCount) {
         this.scheduler = host.scheduler();
@@ -36,6 +38,7 @@ final class SampledGuard {
         this.backoff = new Backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, host.random());
         this.dialedAtNanos = scheduler.getNanoTime();
         this.countFailureAtNanos = dialedAtNanos;
+        this.departureCheckAtNanos = dialedAtNanos;
     }
 
     Contact getContact() {
@@ -80,6 +83,7 @@ final class SampledGuard {
             peer = dialed;
             contact = dialed.getContact();
             failureCount = 0;
+            departed = false;
             countFailureAtNanos = scheduler.getNanoTime();
             backoff.reset();
             retryDelayNanos = MIN_RETRY_DELAY.toNanos();
@@ -91,6 +95,23 @@ final class SampledGuard {
             countFailureAtNanos = scheduler.getNanoTime() + FAILURE_COUNT_INTERVAL_NANOS;
             failureCount = Math.max(failureCount, failureCount + 1);
         }
+    }
+
+    /** Whether the last lookup since its last link has shown that it is not on the ring at its address. */
+    boolean hasDeparted() {
+        return departed;
+    }
+
+    void recordListing(GuardSource.Listing listing) {
+        departed = peer == null && listing == GuardSource.Listing.ABSENT;
+    }
+
+    long getDepartureCheckWaitNanos() {
+        return departureCheckAtNanos - scheduler.getNanoTime();
+    }
+
+    void deferDepartureCheck(Duration delay) {
+        departureCheckAtNanos = scheduler.getNanoTime() + delay.toNanos();
     }
 
     void resetBackoff() {

@@ -59,6 +59,7 @@ public final class Tunnels {
     private boolean unreachable;
     private boolean wasOnRing;
     private boolean paused;
+    private boolean colorConflict;
 
     /** Receives the changes of this package's state. */
     public interface Listener {
@@ -133,6 +134,21 @@ public final class Tunnels {
         pauseAlarm.runWithin(PAUSE_AFTER_RING_DEPARTURE);
     }
 
+    /** While {@code hasConflict} holds, a volunteer has tunnels only with a ring position. */
+    public void setColorConflict(boolean hasConflict) {
+        if (colorConflict != hasConflict) {
+            colorConflict = hasConflict;
+            if (hasConflict && !peers.isOnRing()) {
+                listener.onRingLeft();
+            }
+            listener.onGuardsChanged();
+        }
+    }
+
+    public boolean isStoppedByColorConflict() {
+        return colorConflict && unreachable;
+    }
+
     /** Whether this node is a volunteer that may read without a ring position. */
     public boolean isConfinedVolunteer() {
         return peers.getSelf().role() != Role.READER && peers.isConfined() && !paused;
@@ -149,7 +165,7 @@ public final class Tunnels {
 
     /** Empty while a volunteer without a ring position has links to other colors or may be named to them. */
     public List<Peer> listLinkedGuards() {
-        return peers.isOnRing() || (peers.isConfined() && !paused) ? guards.listLinked() : List.of();
+        return peers.isOnRing() || (peers.isConfined() && !paused && !colorConflict) ? guards.listLinked() : List.of();
     }
 
     /** Calls back once, never inside this call, with a tunnel through {@code guard} or with null. */

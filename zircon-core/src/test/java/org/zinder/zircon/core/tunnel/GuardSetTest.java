@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.LinkFixture;
 import org.zinder.zircon.core.link.Peer;
@@ -25,6 +26,7 @@ class GuardSetTest {
     private final LinkFixture fixture = new LinkFixture();
     private final List<Contact> drawn = new ArrayList<>();
     private final List<Contact> listed = new ArrayList<>();
+    private GuardSource.Listing defaultListing = GuardSource.Listing.ABSENT;
     private final GuardSet guards =
             new GuardSet(fixture.host, fixture.peers, fixture.dialer, new StubSource(), () -> {});
 
@@ -106,11 +108,11 @@ class GuardSetTest {
         assertThat(guards.listSample()).hasSize(GuardSet.MAX_SAMPLE_SIZE);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a node cannot tell blocked guards from departed ones, and replaces them without limit",
-            withExceptions = AssertionError.class)
-    void blockingEachGuardForcesNoMoreDrawsThanTheSampleHolds() {
+    /** A blocked guard stays on the ring. The provider can also drop the lookups that would show that. */
+    @ParameterizedTest
+    @EnumSource(names = {"LISTED", "NO_ANSWER"})
+    void blockingEachGuardForcesNoMoreDrawsThanTheSampleHolds(GuardSource.Listing listing) {
+        defaultListing = listing;
         goOnline();
         startGuards(List.of());
         for (int minute = 0; minute < 30; minute++) {
@@ -119,6 +121,10 @@ class GuardSetTest {
         }
 
         assertThat(drawn).hasSizeLessThanOrEqualTo(GuardSet.MAX_SAMPLE_SIZE);
+
+        defaultListing = GuardSource.Listing.ABSENT;
+        fixture.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(guards.listLinked()).hasSizeGreaterThanOrEqualTo(GuardSet.SUFFICIENT_COUNT);
     }
 
     @Test
@@ -177,8 +183,9 @@ class GuardSetTest {
         }
 
         @Override
-        public void checkListed(Contact contact, Consumer<Boolean> callback) {
-            fixture.scheduler.schedule(0, () -> callback.accept(listed.contains(contact)));
+        public void checkListed(Contact contact, Consumer<Listing> callback) {
+            fixture.scheduler.schedule(
+                    0, () -> callback.accept(listed.contains(contact) ? Listing.LISTED : defaultListing));
         }
     }
 

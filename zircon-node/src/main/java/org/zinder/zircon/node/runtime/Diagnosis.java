@@ -30,10 +30,10 @@ enum Diagnosis {
                     + " invite."),
     COLOR_CONFLICT(
             "error",
-            "Seeds of two colors have this reader's address, so one of them could see what she reads, and she has stopped."
-                    + " Either --seed named a node of another color, or a seed does not run with its own invite. Change"
-                    + " to another internet address, and then delete $XDG_STATE_HOME/zircon-reader and the state.json of"
-                    + " each reader's data directory."),
+            "Nodes of two colors have this reader's address, so one of them could see what she reads, and she has stopped."
+                    + " Either --seed named a node of another color, a seed does not run with its own invite, or this user"
+                    + " has read in another color before. A volunteer reads again once its UDP port is forwarded. Otherwise: "
+                    + StatusReport.COLOR_RESET_ADVICE),
     NO_PEERS(
             "error",
             "No seed or known peer answers. Either this machine is offline, a firewall blocks outgoing UDP, the seeds"

@@ -53,6 +53,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
 
     private final StateWriter writer;
     private volatile @Nullable SavedState initialState;
+    private volatile @Nullable SavedState writtenState;
     private final AtomicReference<@Nullable PendingWrite> pendingWrite = new AtomicReference<>();
     private volatile Executor callbackExecutor = Runnable::run;
 
@@ -173,14 +174,20 @@ final class FileStateStore implements StateStore, AutoCloseable {
     private static ConfigException createDamageError(Path file, RuntimeException cause) {
         return new ConfigException(
                 file + " is damaged; restore it from a backup, or delete it, and the node will rejoin through"
-                        + " the seeds. A reader may then get another color, so she should change to another internet address"
-                        + " first: at this one, her former guards could see what she reads",
+                        + " the seeds. A reader may then get another color, so she should first stop every zircon node and command"
+                        + " and change to another internet address: at this one, her former guards could see what she reads",
                 cause);
     }
 
     @Override
     public @Nullable SavedState load() {
         return initialState;
+    }
+
+    /** The state of the last successful save, or the initial one. Thread-safe. */
+    @Nullable
+    SavedState getWrittenState() {
+        return writtenState != null ? writtenState : initialState;
     }
 
     /** {@code executor} runs the callbacks of {@link #save(SavedState, Runnable)}, in place of the disk thread. */
@@ -213,6 +220,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
         }
         try {
             writer.writeState(write.state());
+            writtenState = write.state();
             write.callbacks().forEach(callbackExecutor::execute);
         } catch (IOException exception) {
             LOG.warn("Cannot write {}: {}", file, exception.toString());

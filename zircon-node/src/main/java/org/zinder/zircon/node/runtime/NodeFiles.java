@@ -74,7 +74,7 @@ record NodeFiles(
         StateStore.SavedState initialState = FileStateStore.readStateIfPresent(stateFile);
         SharedColor sharedColor = readerStateDirectory == null
                 ? null
-                : resources.push(new SharedColor(readerStateDirectory, directory.getInvite()));
+                : openSharedColor(readerStateDirectory, directory.getInvite(), resources);
         if (sharedColor != null && directory.getInvite().getMember().role() == Role.READER) {
             initialState = sharedColor.adoptColor(initialState);
         }
@@ -103,11 +103,9 @@ record NodeFiles(
         if (invite.getMember().role() != Role.READER) {
             throw new IllegalArgumentException(config.inviteFile() + " is not a reader invite");
         }
+        SharedColor sharedColor = openSharedColor(config.dataDirectory(), invite, resources);
         SharedStateFile stateFile = resources.push(new SharedStateFile(config.dataDirectory(), invite));
-        return createWithMemoryToken(
-                invite,
-                resources.push(stateFile.openStore(diskExecutor)),
-                new SharedColor(config.dataDirectory(), invite));
+        return createWithMemoryToken(invite, resources.push(stateFile.openStore(diskExecutor)), sharedColor);
     }
 
     /** Reads the color and guards of a data directory that another command owns, and writes nothing to it. */
@@ -116,7 +114,7 @@ record NodeFiles(
         DataDirectory directory = new DataDirectory(config.dataDirectory());
         Invite invite = Invite.read(Objects.requireNonNull(config.inviteFile()));
         directory.checkInvite(invite);
-        SharedColor sharedColor = resources.push(new SharedColor(SystemPaths.getReaderStateDirectory(), invite));
+        SharedColor sharedColor = openSharedColor(SystemPaths.getReaderStateDirectory(), invite, resources);
         Path stateFile = directory.getStateFile();
         FileStateStore stateStore = new FileStateStore(
                 stateFile,
@@ -129,6 +127,14 @@ record NodeFiles(
     static boolean hasSavedGuards(DataDirectory directory) throws IOException {
         return FileStateStore.readStateIfPresent(directory.getStateFile()) instanceof StateStore.SavedState state
                 && !state.guards().isEmpty();
+    }
+
+    private static SharedColor openSharedColor(Path directory, Invite invite, ResourceStack resources) {
+        SharedColor sharedColor = resources.push(new SharedColor(directory, invite));
+        if (invite.getMember().role() == Role.READER) {
+            sharedColor.importColor(new DataDirectory(DataDirectory.getDefaultPath()));
+        }
+        return sharedColor;
     }
 
     private static NodeFiles createWithMemoryToken(Invite invite, FileStateStore stateStore, SharedColor sharedColor) {

@@ -8,17 +8,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
+import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.identity.Invite;
 
 /**
@@ -29,10 +32,16 @@ final class SharedColor implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(SharedColor.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+    /** A reader can change her color only during her first dial and the check of that seed's address, which end sooner. */
+    private static final Duration FIRST_DIAL_TIMEOUT = Duration.ofSeconds(15);
+
     private final Path directory;
     private final Invite invite;
     private final Path file;
     private @Nullable SharedStateFile lockedFile;
+    private boolean selectingColor;
+    private long selectionStartNanos;
+    private boolean hasSeenRecord;
 
     SharedColor(Path directory, Invite invite) {
         this.directory = directory;
@@ -42,7 +51,7 @@ final class SharedColor implements Closeable {
 
     /**
      * Returns the state with which a reader starts, given the {@code ownState} of her data directory. If no reader has
-     * selected a color yet, the shared file stays locked until {@link #recordState} receives one.
+     * selected a color yet, the shared file stays locked until she has joined, or for {@link #FIRST_DIAL_TIMEOUT}.
      */
     synchronized @Nullable SavedState adoptColor(@Nullable SavedState ownState) throws IOException {
         if (readCommittedState() instanceof SavedState shared && shared.hasColorConflict()) {
@@ -50,18 +59,18 @@ final class SharedColor implements Closeable {
         }
         if (ownState != null && ownState.isColorCommitted()) {
             if (readCommittedState() instanceof SavedState shared && shared.color() != ownState.color()) {
-                throw new ConfigException(
-                        "the data directory's state.json and " + file + " have different colors, so the"
-                                + " guards of one could see what you read with the other. Delete one of the two files, and change"
-                                + " to another internet address if you have used both at this one");
+                throw new ConfigException("the data directory's state.json and " + file
+                        + " have different colors, so the"
+                        + " guards of one could see what you read with the other. Delete the one that you have never used at"
+                        + " this internet address. If you have used both here: " + StatusReport.COLOR_RESET_ADVICE);
             }
             recordState(ownState);
             return ownState;
         }
-        if (readCommittedState() == null) {
-            try {
-                lockFile();
-            } catch (FileSystemException exception) {
+        try {
+            lockFile();
+        } catch (FileSystemException exception) {
+            if (readCommittedState() == null) {
                 logWriteFailure(exception);
             }
         }
@@ -70,7 +79,25 @@ final class SharedColor implements Closeable {
             close();
             return shared;
         }
+        selectingColor = true;
+        selectionStartNanos = System.nanoTime();
         return shared != null && shared.pendingSeed() != null ? shared : ownState;
+    }
+
+    /** Records the color of a reader of this network in {@code dataDirectory}, if none is recorded. Release 0.2.0 recorded none. */
+    synchronized void importColor(DataDirectory dataDirectory) {
+        try {
+            if (!Files.exists(file) && Files.exists(dataDirectory.getStateFile())) {
+                Invite other = Invite.read(dataDirectory.getInviteFile());
+                if (other.getMember().role() == Role.READER
+                        && SharedStateFile.resolveFile(directory, other, ".json")
+                                .equals(file)) {
+                    recordState(FileStateStore.readState(dataDirectory.getStateFile()));
+                }
+            }
+        } catch (IOException | IllegalArgumentException exception) {
+            LOG.warn("Cannot read the color in {}: {}", dataDirectory.path(), exception.toString());
+        }
     }
 
     /**
@@ -91,22 +118,69 @@ final class SharedColor implements Closeable {
         } catch (IOException | ConfigException exception) {
             logWriteFailure(exception);
         }
-        if (state.isColorCommitted()) {
+        if (!selectingColor || hasJoined(state) || state.hasColorConflict()) {
             close();
         }
     }
 
-    /** Runs {@code onConflict} on {@code loop} once another process has recorded a color conflict. */
-    void watchForConflict(NodeLoop loop, Executor diskExecutor, Runnable onConflict) {
+    /** Passes the result of {@link #checkRecord} to {@code conflictListener}, on {@code loop}, until that stops. */
+    void watchForConflict(
+            NodeLoop loop, Executor diskExecutor, FileStateStore stateStore, Consumer<Boolean> conflictListener) {
         loop.schedule(
                 POLL_INTERVAL,
-                () -> diskExecutor.execute(() -> loop.execute(
-                        hasConflict() ? onConflict : () -> watchForConflict(loop, diskExecutor, onConflict))));
+                () -> diskExecutor.execute(() -> {
+                    boolean hasConflict = checkRecord(stateStore.getWrittenState());
+                    loop.execute(() -> {
+                        conflictListener.accept(hasConflict);
+                        watchForConflict(loop, diskExecutor, stateStore, conflictListener);
+                    });
+                }));
+    }
+
+    /**
+     * Returns whether another color than that of this running node has the user's address. Restores a deleted record, because
+     * the node goes on sending datagrams to its color.
+     */
+    synchronized boolean checkRecord(@Nullable SavedState ownState) {
+        if (selectingColor
+                && ownState != null
+                && ownState.isColorCommitted()
+                && System.nanoTime() - selectionStartNanos > FIRST_DIAL_TIMEOUT.toNanos()) {
+            close();
+        }
+        SavedState shared;
+        try {
+            shared = readCommittedState();
+        } catch (IOException | ConfigException exception) {
+            LOG.debug("Cannot read {}: {}", file, exception.toString());
+            return false;
+        }
+        if (shared == null && hasSeenRecord && ownState != null && !ownState.hasColorConflict()) {
+            recordState(ownState);
+        }
+        boolean hasConflict = shared != null && (shared.hasColorConflict() || checkForOtherColor(shared, ownState));
+        hasSeenRecord = shared != null && !hasConflict;
+        return hasConflict;
+    }
+
+    /** Two colors of readers are recorded as a conflict. A volunteer of another color only stops its own tunnels. */
+    private boolean checkForOtherColor(SavedState shared, @Nullable SavedState ownState) {
+        if (invite.getMember().role() != Role.READER) {
+            return shared.color() != invite.getMember().color();
+        }
+        if (ownState == null || ownState.guards().isEmpty() || ownState.color() == shared.color()) {
+            return false;
+        }
+        Contact guard = ownState.guards().getFirst().contact();
+        Seed conflicting = new Seed(guard.address(), new Seed.Identity(guard.id(), ownState.color()));
+        recordState(new SavedState(shared.color(), conflicting, List.of(), List.of(), SizeHistory.UNKNOWN, null));
+        return true;
     }
 
     /** Releases the lock. */
     @Override
     public synchronized void close() {
+        selectingColor = false;
         try (var _ = lockedFile) {
             lockedFile = null;
         } catch (IOException exception) {
@@ -114,13 +188,8 @@ final class SharedColor implements Closeable {
         }
     }
 
-    private boolean hasConflict() {
-        try {
-            return readCommittedState() instanceof SavedState shared && shared.hasColorConflict();
-        } catch (IOException | ConfigException exception) {
-            LOG.debug("Cannot read {}: {}", file, exception.toString());
-            return false;
-        }
+    private static boolean hasJoined(SavedState state) {
+        return !state.guards().isEmpty() || !state.knownPeers().isEmpty();
     }
 
     /**
@@ -148,13 +217,14 @@ final class SharedColor implements Closeable {
                 : null;
     }
 
-    private static boolean isSuperseded(SavedState shared, SavedState state) {
+    private boolean isSuperseded(SavedState shared, SavedState state) {
         if (state.hasColorConflict()) {
             return true;
         }
         if (shared.entrySeed() instanceof Seed recorded && state.entrySeed() instanceof Seed current) {
             // A member of another color than the listed one has answered the reader's first dial.
-            return shared.color() != state.color()
+            return selectingColor
+                    && shared.color() != state.color()
                     && shared.guards().isEmpty()
                     && Addresses.format(recorded.address()).equals(Addresses.format(current.address()));
         }

@@ -73,8 +73,13 @@ final class SharedStateFile implements FileStateStore.StateWriter, Closeable {
     public synchronized void writeState(StateStore.SavedState state) throws IOException {
         acquireLock();
         try {
+            boolean hadJoined = !ownGuardIds.isEmpty();
             recordOwnGuards(state);
             StateStore.SavedState stored = Files.exists(file) ? FileStateStore.readState(file) : state;
+            if (hadJoined && stored.isColorCommitted() && stored.color() != state.color()) {
+                // SharedColor.checkRecord must find the other color, and records the conflict.
+                return;
+            }
             List<StateStore.SavedGuard> merged = Stream.concat(
                             state.guards().stream(),
                             stored.guards().stream()

@@ -110,6 +110,8 @@ public final class ZirconNode implements AutoCloseable {
         files.settingsWriter().saveSettings();
         resources.push(this::stopProtocol);
 
+        SharedColor sharedColor = files.sharedColor();
+        boolean hasColorConflict = sharedColor != null && sharedColor.checkRecord(stateStore.load());
         loop.runAndWait(() -> {
             startNanos = loop.getNanoTime();
             invite.findSignedBulletin().ifPresent(protocol::offerBulletin);
@@ -118,8 +120,10 @@ public final class ZirconNode implements AutoCloseable {
                     || saved.knownPeers().isEmpty()) {
                 protocol.joinThroughFormerSeeds(invite.getFormerSeeds());
             }
-            if (role == Role.READER && files.sharedColor() instanceof SharedColor sharedColor) {
-                sharedColor.watchForConflict(loop, threads.getDiskExecutor(), protocol::markColorConflict);
+            if (sharedColor != null) {
+                protocol.setSharedColorConflict(hasColorConflict);
+                sharedColor.watchForConflict(
+                        loop, threads.getDiskExecutor(), stateStore, protocol::setSharedColorConflict);
             }
         });
         apiServer.addBulletinRoutes(

@@ -62,7 +62,10 @@ final class LinkConnections {
 
     private void scheduleRenewal() {
         if (!writer.getConnection().isInbound()) {
-            setTimer(connector.drawRenewalDelay(), () -> startRenewal(connector.createDialerId()));
+            setTimer(
+                    connector.drawRenewalDelay(),
+                    () -> startRenewal(connector.createDialerId(
+                            writer.getConnection().getRemoteMember().id())));
         }
     }
 

@@ -29,6 +29,7 @@ import org.zinder.zircon.core.host.Cancellable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.model.Addressee;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.node.identity.Credentials;
 
 /**
@@ -326,8 +327,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
         }
 
         @Override
-        public long createDialerId() {
-            return admission.createDialerId(Addressee.ANY_MEMBER, random);
+        public long createDialerId(NodeId peerId) {
+            return admission.createDialerId(new Addressee.WithId(peerId), random);
         }
 
         @Override

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.core.host.StateStore;
@@ -21,7 +22,9 @@ import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
+import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.identity.Invite;
 
 class SharedColorTest {
     private static final InetSocketAddress SEED_ADDRESS = Addresses.parseUnresolved("127.0.0.1:9");
@@ -52,7 +55,8 @@ class SharedColorTest {
 
         assertThatThrownBy(() -> createSharedColor(Role.READER).adoptColor(createReaderState(Color.RED)))
                 .isInstanceOf(ConfigException.class)
-                .hasMessageContaining("different colors");
+                .hasMessageContainingAll(
+                        "different colors", "never used at this internet address", "stop every zircon node");
         SavedState adopted = createSharedColor(Role.READER).adoptColor(null);
         assertThat(adopted.color()).isEqualTo(Color.GREEN);
         assertThat(adopted.guards()).isEmpty();
@@ -74,7 +78,7 @@ class SharedColorTest {
     void recordFollowsTheColorThatAnsweredTheFirstDial() throws IOException {
         SharedColor reader = createSharedColor(Role.READER);
         assertThat(reader.adoptColor(null)).isNull();
-        reader.recordState(createReaderState(Color.RED));
+        reader.recordState(createFirstDialState(Color.RED));
         reader.recordState(createReaderState(Color.GREEN));
 
         assertThat(createSharedColor(Role.READER).adoptColor(null).color()).isEqualTo(Color.GREEN);
@@ -87,6 +91,79 @@ class SharedColorTest {
 
         assertThat(createSharedColor(Role.READER).adoptColor(null)).isNull();
         assertThat(createSharedColor(Role.READER).adoptColor(state)).isEqualTo(state);
+    }
+
+    @Test
+    void secondReaderWaitsForTheColorThatAnswersTheFirstDial() throws Exception {
+        SharedColor first = createSharedColor(Role.READER);
+        SharedColor second = createSharedColor(Role.READER);
+        assertThat(first.adoptColor(null)).isNull();
+        first.recordState(createFirstDialState(Color.RED));
+        FutureTask<SavedState> adoption = new FutureTask<>(() -> second.adoptColor(null));
+        Thread thread = Thread.ofPlatform().start(adoption);
+        while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+            Thread.sleep(1);
+        }
+
+        first.recordState(createReaderState(Color.GREEN));
+
+        assertThat(adoption.get().color()).isEqualTo(Color.GREEN);
+    }
+
+    @Test
+    void runningReaderRestoresADeletedRecord() throws IOException {
+        SharedColor running = createSharedColor(Role.READER);
+        SavedState green = running.adoptColor(createReaderState(Color.GREEN));
+        assertThat(running.checkRecord(green)).isFalse();
+        Files.delete(SharedStateFile.resolveFile(directory, authority.mintInvite(Role.READER), ".json"));
+
+        assertThat(running.checkRecord(green)).isFalse();
+
+        assertThat(createSharedColor(Role.READER).adoptColor(null))
+                .extracting(SavedState::color)
+                .isEqualTo(Color.GREEN);
+    }
+
+    @Test
+    void runningReadersOfTwoColorsBothStop() throws IOException {
+        SharedColor recorded = createSharedColor(Role.READER);
+        SavedState green = recorded.adoptColor(createReaderState(Color.GREEN));
+
+        assertThat(createSharedColor(Role.READER).checkRecord(createReaderState(Color.RED)))
+                .isTrue();
+        assertThat(recorded.checkRecord(green)).isTrue();
+    }
+
+    @Test
+    void volunteerHasAConflictUnlessItHasTheRecordedColor() throws IOException {
+        createSharedColor(Role.VOLUNTEER).recordState(createVolunteerState(1, true));
+
+        for (Invite invite : authority.mintInvites(Role.VOLUNTEER, Color.COUNT)) {
+            assertThat(new SharedColor(directory, invite).checkRecord(null))
+                    .isEqualTo(invite.getMember().color() != Color.BLUE);
+        }
+    }
+
+    @Test
+    void colorOfAnUnrecordedDataDirectoryIsImportedForItsOwnNetworkOnly(@TempDir Path path) throws IOException {
+        DataDirectory dataDirectory = new DataDirectory(path);
+        FileStateStore.writeState(dataDirectory.getStateFile(), createReaderState(Color.GREEN));
+        Authority.createInMemory(List.of(SEED_ADDRESS), 12)
+                .mintInvite(Role.READER)
+                .write(dataDirectory.getInviteFile());
+        SharedColor reader = createSharedColor(Role.READER);
+        reader.importColor(dataDirectory);
+        assertThat(directory).isEmptyDirectory();
+
+        authority.mintInvite(Role.READER).write(dataDirectory.getInviteFile());
+        reader.importColor(dataDirectory);
+
+        assertThat(reader.adoptColor(null)).extracting(SavedState::color).isEqualTo(Color.GREEN);
+    }
+
+    private static SavedState createFirstDialState(Color color) {
+        return new SavedState(
+                color, createReaderState(color).entrySeed(), List.of(), List.of(), SizeHistory.UNKNOWN, null);
     }
 
     private SharedColor createSharedColor(Role role) throws IOException {

@@ -6,11 +6,15 @@ import static org.zinder.zircon.node.transport.TestNetwork.createFrame;
 import static org.zinder.zircon.node.transport.TestNetwork.take;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +28,7 @@ import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.RenewalMessage;
 import org.zinder.zircon.core.message.RenewalMessage.Step;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.node.transport.TestNetwork.LinkEnd;
 import org.zinder.zircon.node.transport.TestNetwork.Node;
 
@@ -108,6 +113,28 @@ class LinkRenewalTest {
         network.send(remote, TrafficClass.CONTROL, steps);
 
         exchangeMessages();
+    }
+
+    @Test
+    void replayOfARenewalIsNotAdmittedByOtherMembers() throws Exception {
+        Map<Long, ByteBuf> initialsById = Collections.synchronizedMap(new LinkedHashMap<>());
+        connectNodes(datagram -> {
+            initialsById.computeIfAbsent(
+                    ConnectionIds.readDestinationId(datagram), _ -> Unpooled.copiedBuffer(datagram));
+            return true;
+        });
+        while (initialsById.size() < 2) {
+            exchangeMessages();
+        }
+
+        Admission otherMember =
+                new Admission(acceptor.credentials().getAdmissionSecret(), List.of(Addressee.ANY_MEMBER));
+        List<Boolean> admissions = new ArrayList<>();
+        initialsById.forEach((id, initial) -> admissions.add(otherMember.isValidInitial(initial, id)));
+
+        assertThat(admissions)
+                .as("the first dial, which is for any member, and the renewal")
+                .startsWith(true, false);
     }
 
     private void connectNodes(Predicate<ByteBuf> reachesAcceptor) throws Exception {

@@ -101,6 +101,12 @@ final class OriginExperiment {
         List<Finding> findings = new ArrayList<>(List.of(
                 Finding.createReported("downloads that are decoys", Share.measure(bursts, Burst::isDecoy)),
                 Finding.createReported("reader guessed blindly", Share.measure(bursts, Burst::isFromReader))));
+        findings.add(Finding.createReported(
+                "owner guessed from the delays after a handshake, during downloads",
+                measure(
+                        listTunnels(
+                                tunnel -> tunnel.answeredAtNanos >= startNanos && tunnel.answeredAtNanos < endNanos),
+                        Observation::listHandshakeDelays)));
         for (int percentage : RECALL_PERCENTAGES) {
             findings.add(new Finding(
                     "reader of a document guessed from all features, at " + percentage + "% recall",

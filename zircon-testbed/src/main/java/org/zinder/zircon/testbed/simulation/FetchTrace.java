@@ -2,6 +2,7 @@ package org.zinder.zircon.testbed.simulation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,11 +14,13 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.message.TunnelMessage;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.KeyPath;
 import org.zinder.zircon.core.model.KeySlot;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.StampedChunk;
 
 /**
  * Follows one fetch request by causality and checks the {@code unlinkable} invariant on it. The check uses no color: it
@@ -31,7 +34,7 @@ import org.zinder.zircon.core.model.Role;
  * @param hopCount the number of links that the key has crossed since the exit
  */
 record FetchTrace(Origin origin, int hopCount) {
-    /** Copies the keys of a fetch, as serialization would, so that no store and no other request shares the instance. */
+    /** Copies the keys of a request, as serialization would, so that no store and no other request shares the instance. */
     static TunnelMessage copyFetchedKeys(TunnelMessage message) {
         Map<ChunkKey, ChunkKey> copies = new HashMap<>();
         UnaryOperator<ChunkKey> copier = key ->
@@ -39,6 +42,21 @@ record FetchTrace(Origin origin, int hopCount) {
         return switch (message) {
             case TunnelMessage.Submit(int requestId, Operation.Fetch(ChunkKey key), ColorSet colors) ->
                 new TunnelMessage.Submit(requestId, new Operation.Fetch(copier.apply(key)), colors);
+            case TunnelMessage.Submit(int requestId, Operation.CountReplicas count, ColorSet colors) ->
+                new TunnelMessage.Submit(
+                        requestId,
+                        new Operation.CountReplicas(
+                                copier.apply(count.key()), count.polledColors(), count.committedOnly()),
+                        colors);
+            case TunnelMessage.Submit(int requestId, Operation.Insert(StampedChunk stamped), ColorSet colors) -> {
+                Chunk copy = stamped.chunk() instanceof SimulatedChunk
+                        ? new SimulatedChunk(copier.apply(stamped.getKey()))
+                        : Chunk.of(stamped.chunk().getBytes());
+                yield new TunnelMessage.Submit(
+                        requestId,
+                        new Operation.Insert(new StampedChunk(copy, stamped.stamp(), stamped.possessionProofs())),
+                        colors);
+            }
             case TunnelMessage.FetchBatch(int requestId, List<KeyPath> paths, ColorSet colors) ->
                 new TunnelMessage.FetchBatch(
                         requestId,
@@ -57,7 +75,8 @@ record FetchTrace(Origin origin, int hopCount) {
     }
 
     /** Starts a trace for each key when a reader seals a fetch, and records its length when the exit seals the chunk. */
-    static List<FetchTrace> traceSeal(NodeProcess process, TunnelMessage message) {
+    static List<FetchTrace> traceSeal(NodeProcess process, TunnelMessage original, TunnelMessage message) {
+        Iterator<ChunkKey> clientKeys = SimulatedChunk.listFetchedKeys(original).iterator();
         List<FetchTrace> traces = new ArrayList<>(0);
         for (ChunkKey key : SimulatedChunk.listFetchedKeys(message)) {
             process.shard.statistics.tracedFetchCount++;
@@ -66,6 +85,8 @@ record FetchTrace(Origin origin, int hopCount) {
                     new Origin(key, process.node.addressHandlers, process.getNanoTime(), new AtomicBoolean()), 0));
             if (process.node.getMember().role() == Role.READER) {
                 process.receivedTraces.addTrace(traces.getLast(), process.getNanoTime());
+            } else {
+                process.ownFetchTraces.addTrace(clientKeys.next(), traces.getLast());
             }
         }
         FetchTrace current = process.shard.currentTrace;
@@ -96,6 +117,7 @@ record FetchTrace(Origin origin, int hopCount) {
         if (request.query() instanceof Query.OpenTunnel open) {
             SimulatedCryptography.noteOfferSent(open.handshakeOffer(), sender.node, receiver);
         }
+        sender.ownFetchTraces.removeExpiredTraces(sender.getNanoTime());
         FetchTrace cause = findCause(sender, request.query());
         if (cause == null) {
             sender.shard.statistics.untracedRequestCount += isFetchOnly(request.query()) ? 1 : 0;
@@ -121,7 +143,7 @@ record FetchTrace(Origin origin, int hopCount) {
                 && running.origin.key.equals(key)) {
             return sender.receivedTraces.findTrace(running.origin.key);
         }
-        return cause;
+        return cause == null && key != null ? sender.ownFetchTraces.findTrace(key) : cause;
     }
 
     private static @Nullable ChunkKey findKey(Query query) {

@@ -17,6 +17,7 @@ final class NodeProcess implements Scheduler {
     final SplittableRandom networkRandom;
     final Uplink uplink;
     final ReceivedTraces receivedTraces = new ReceivedTraces();
+    final OwnFetchTraces ownFetchTraces = new OwnFetchTraces();
     final ReadAheadBudget readAheadBudget = new ReadAheadBudget(this, ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
     final SimulatedTransport transport;
     final @Nullable SharedCore core;

@@ -298,7 +298,7 @@ public final class SimulatedCryptography implements Cryptography {
         @Override
         public Opaque seal(TunnelMessage message) {
             TunnelMessage plaintext = FetchTrace.copyFetchedKeys(message);
-            return new Frame(channel, atReader, plaintext, FetchTrace.traceSeal(process, plaintext));
+            return new Frame(channel, atReader, plaintext, FetchTrace.traceSeal(process, message, plaintext));
         }
 
         @Override

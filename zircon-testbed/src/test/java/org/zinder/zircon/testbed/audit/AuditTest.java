@@ -92,6 +92,19 @@ class AuditTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "an owner closes a used tunnel as soon as its replacement exists",
+            withExceptions = AssertionError.class)
+    void handshakeTimingDuringDownloadsDoesNotRevealTheOwner() throws Exception {
+        Finding finding = getOriginFindings().stream()
+                .filter(candidate -> candidate.description().endsWith("during downloads"))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(finding.measured().value()).isLessThanOrEqualTo(0.6);
+    }
+
+    @Test
     void findingFailsWithoutTrialsOrWithAnUnsuccessfulControl() {
         assertThat(new Finding("", Share.of(0, 10), 0.0, Share.of(1, 10)).isPassed())
                 .isTrue();

@@ -40,9 +40,6 @@ class SharedAddressTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "in a network of under 64 nodes, an unreachable volunteer is not confined at its restart",
-            withExceptions = AssertionError.class)
     void restartOfAnUnreachableVolunteerInASmallNetworkContactsOneColor() {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 40)) {
             SimulatedNode volunteer = network.createNode(

@@ -12,6 +12,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.message.PeerStatus;
@@ -82,9 +84,11 @@ class UnreachableVolunteerTest {
         assertThat(contactedColors).containsExactly(volunteer.getMember().color());
     }
 
-    @Test
-    void volunteerThatHasBecomeReachableTakesItsRingPositionAtTheRestart() {
-        startVolunteer(120);
+    /** Among 16 nodes, all of its color are its guards, so none can test it. */
+    @ParameterizedTest
+    @ValueSource(ints = {16, 120})
+    void volunteerThatHasBecomeReachableTakesItsRingPositionAtTheRestart(int nodeCount) {
+        startVolunteer(nodeCount);
         StateStore.SavedState state = volunteer.getStateStore().load();
         volunteer.crash();
         SimulatedNode reachable = Stream.generate(() -> network.createNode(Role.VOLUNTEER))
@@ -182,6 +186,40 @@ class UnreachableVolunteerTest {
         network.runFor(JOIN_TIME);
 
         assertThat(Networks.getStatus(volunteer).reachability()).isNotEqualTo(PeerStatus.Reachability.DIRECT);
+    }
+
+    @Test
+    void volunteerWithoutATesterRecognizesASymmetricNatFromItsPeers() {
+        network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
+        network.addNodes(Color.COUNT, Role.PUBLISHER);
+        network.runFor(JOIN_TIME);
+        network.getNodes().subList(2, Color.COUNT).forEach(SimulatedNode::crash);
+        network.runFor(JOIN_TIME);
+        volunteer = network.createNode(
+                Role.VOLUNTEER, network.getNodes().getFirst().getConditions().withNat(NatKind.SYMMETRIC));
+        volunteer.setIdentifiedSeeds(List.copyOf(network.getNodes().subList(0, 2)));
+
+        volunteer.start();
+        network.runFor(JOIN_TIME);
+
+        assertThat(Networks.getStatus(volunteer).reachability()).isEqualTo(PeerStatus.Reachability.NONE);
+    }
+
+    @Test
+    void colorConflictStopsOnlyAVolunteerWithoutARingPositionAndOnlyWhileItLasts() {
+        startVolunteer(16);
+        SimulatedNode ringNode = network.getNodes().getFirst();
+
+        volunteer.getProtocolNode().setSharedColorConflict(true);
+        ringNode.getProtocolNode().setSharedColorConflict(true);
+        network.runFor(JOIN_TIME);
+
+        assertThat(hasTunnel()).isFalse();
+        assertThat(Networks.getStatus(volunteer).colorConflict()).isTrue();
+        assertThat(Networks.getStatus(ringNode).ready()).isTrue();
+        assertThat(Networks.getStatus(ringNode).colorConflict()).isFalse();
+        volunteer.getProtocolNode().setSharedColorConflict(false);
+        assertThat(network.runUntil(this::hasTunnel, JOIN_TIME)).isTrue();
     }
 
     private void startVolunteer(int nodeCount) {

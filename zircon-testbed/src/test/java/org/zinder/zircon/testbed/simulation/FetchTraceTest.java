@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
@@ -35,6 +34,7 @@ class FetchTraceTest {
     private final SimulatedNetwork network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
     private final Chunk chunk = SimulatedChunk.createRandom(network.getRandom());
     private final List<Visit> visits = new ArrayList<>();
+    private final List<ChunkKey> storedKeys = new ArrayList<>();
     private final List<Hop> hops = new ArrayList<>();
     private Consumer<Visit> visitListener = _ -> {};
 
@@ -130,9 +130,6 @@ class FetchTraceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the check cannot tell a ring node's own probe from one of its repair",
-            withExceptions = AssertionError.class)
     void probeThatARingNodeSendsForItsOwnFetchIsLinked() {
         fetchChunk();
         hops.stream().filter(hop -> hop.node.equals(getReader())).forEach(hop -> hop.probeAllPeers(chunk.getKey()));
@@ -145,6 +142,15 @@ class FetchTraceTest {
     void probeOfTheStoredKeyFromAnUnrelatedEventIsNotLinked() {
         fetchChunk();
         visits.forEach(visit -> visit.hop().probeAllPeers(chunk.getKey()));
+
+        assertThat(countLinkedFetches()).isZero();
+    }
+
+    @Test
+    void probeOfTheStoredKeyByTheFetchingNodeIsNotLinked() {
+        fetchChunk();
+
+        hops.getLast().probeAllPeers(storedKeys.getFirst());
 
         assertThat(countLinkedFetches()).isZero();
     }
@@ -178,6 +184,9 @@ class FetchTraceTest {
         @Override
         public void onReceive(Link link, Message message, Link.Listener protocol) {
             links.add(link);
+            if (message instanceof Message.Request(var _, StorageQuery.Store store)) {
+                storedKeys.add(store.stampedChunk().getKey());
+            }
             if (message instanceof Message.Request(var _, Query.Route(Operation.Fetch(ChunkKey key), var _, var _))) {
                 visits.add(new Visit(this, key));
                 visitListener.accept(visits.getLast());

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the manual's mpv command with shell functions for both programs. Every local user can read a process's arguments. */
 @EnabledOnOs(OS.LINUX)
@@ -18,19 +17,20 @@ class PlayerArgumentsTest {
     private static final String TICKET_URL = "http://127.0.0.1:1/ticket";
 
     @Test
-    @ExpectedToFail(value = "the player gets the ticket URL as an argument", withExceptions = AssertionError.class)
     void playerArgumentsContainNoTicket(@TempDir Path directory) throws Exception {
         String command = Files.readAllLines(Path.of("../docs/reading.md")).stream()
                 .filter(line -> line.contains("mpv --") && line.contains("zircon open --player"))
                 .findFirst()
                 .orElseThrow();
-        String functions = "zircon() { echo " + TICKET_URL + "; }; mpv() { echo \"$@\" >arguments; }; ";
+        String functions = "zircon() { echo " + TICKET_URL + "; }; mpv() { echo \"$@\" >arguments; cat >input; }; ";
 
         new ProcessBuilder("bash", "-c", functions + command)
                 .directory(directory.toFile())
+                .redirectInput(ProcessBuilder.Redirect.DISCARD.file())
                 .start()
                 .waitFor();
 
         assertThat(Files.readString(directory.resolve("arguments"))).doesNotContain(TICKET_URL);
+        assertThat(directory.resolve("input")).hasContent(TICKET_URL);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -46,7 +47,7 @@ class PlayerCommandTest {
             assertThat(otherHost.getConnectionCount()).isZero();
             assertThat(directory.resolve("yt-dlp.called")).doesNotExist();
 
-            runPlayer("mpv --no-config", url);
+            runPlayer("mpv --no-config --playlist=-", url);
 
             assertThat(directory.resolve("yt-dlp.called")).exists();
             assertThat(otherHost.getConnectionCount()).isPositive();
@@ -69,9 +70,12 @@ class PlayerCommandTest {
 
     private void runPlayer(String command, String url) throws IOException, InterruptedException {
         ProcessBuilder builder =
-                new ProcessBuilder((command + " --vo=null --ao=null " + url).split(" ")).redirectErrorStream(true);
+                new ProcessBuilder((command + " --vo=null --ao=null").split(" ")).redirectErrorStream(true);
         builder.environment().put("PATH", directory + File.pathSeparator + System.getenv("PATH"));
         Process process = builder.start();
+        try (Writer input = process.outputWriter(UTF_8)) {
+            input.write(url + "\n");
+        }
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         // mpv exits with 2 or 3 for a file that it cannot play, and with 1 for an unknown option.
         assertThat(process.waitFor()).as(output).isIn(2, 3);

@@ -53,5 +53,5 @@ function createPlayerHelp(file) {
       "This address plays only this file, only on this computer, and expires. The option stops a hostile file from "
       + "making the player contact another host."),
     createElement("pre", { className: "command" },
-      `mpv --no-config --no-ytdl --access-references=no ${location.origin}${file.url}`));
+      `echo ${location.origin}${file.url} | mpv --no-config --no-ytdl --playlist=- --access-references=no`));
 }
