@@ -60,7 +60,7 @@ final class OpenCommand extends ReadCommand {
         if (!printsTicket && !skipsBrowser) {
             startBrowser(url);
         }
-        if (inviteFile != null) {
+        if (hasEmbeddedNode) {
             spec.commandLine().getErr().println("The address works while this command runs. Press Ctrl-C to stop.");
             new CountDownLatch(1).await();
         }

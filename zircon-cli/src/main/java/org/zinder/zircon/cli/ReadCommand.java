@@ -44,6 +44,9 @@ abstract class ReadCommand extends TransferCommand {
             description = "With --invite: a seed to join through, if those of the invite have moved.")
     List<String> seeds = new ArrayList<>();
 
+    /** Whether {@link #connect} has started a node, which ends with this command. */
+    boolean hasEmbeddedNode;
+
     final ZirconClient connect() throws IOException, InterruptedException {
         List<InetSocketAddress> addedSeeds = Addresses.parseSeeds(String.join(",", seeds));
         if (inviteFile == null && !addedSeeds.isEmpty()) {
@@ -70,6 +73,7 @@ abstract class ReadCommand extends TransferCommand {
                     + " is for a ring node; run 'zircon node' with it, then omit --invite here");
         }
 
+        hasEmbeddedNode = true;
         return new ZirconClient(EmbeddedNode.start(inviteFile, selectedPath, addedSeeds));
     }
 

@@ -168,6 +168,21 @@ class LauncherProcessTest {
     }
 
     @Test
+    void openThroughARunningNodeDoesNotClaimThatItsAddressEndsWithTheCommand() throws Exception {
+        Deadline deadline = Deadline.createAfter(Duration.ofMinutes(2));
+        Process node = startShell("exec zircon node --listen 127.0.0.1:0 --api 127.0.0.1:0 --invite \"$HOME/invite\"");
+        assertThat(deadline.waitUntil(() -> Files.exists(archive.resolve("data/api-url"))))
+                .isTrue();
+
+        Process command = startShell("exec zircon open --no-browser --invite \"$HOME/invite\"");
+
+        assertThat(deadline.waitUntil(() -> !command.isAlive())).isTrue();
+        assertThat(readOutput()).contains("#code=").doesNotContain("while this command runs");
+        node.destroy();
+        node.waitFor();
+    }
+
+    @Test
     void commandFailsIfAllStandardStreamsAreClosed() throws Exception {
         assertThat(startShell("zircon --version <&- 2>&-").waitFor()).isZero();
         assertThat(startShell("zircon --version <&- >&- 2>&-").waitFor()).isOne();

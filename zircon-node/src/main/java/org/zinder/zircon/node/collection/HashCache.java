@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ final class HashCache {
 
     HashCache(Path stateDirectory, Path sourceRoot, Instant now) throws IOException {
         this.stateDirectory = stateDirectory;
-        path = stateDirectory.resolve(LocalFiles.computeHashName(sourceRoot.toString()) + ".hashes");
+        path = stateDirectory.resolve(computeFileName(sourceRoot));
         maxChangeTime = now.minus(MIN_FILE_AGE);
         ByteBuffer records = ByteBuffer.wrap(
                 Files.isRegularFile(path)
@@ -97,6 +98,13 @@ final class HashCache {
             });
             saveUsedRecords();
         }
+    }
+
+    /** A hash of the path would let whoever seizes the disk confirm a guess of it ({@code no-traces}). */
+    private static String computeFileName(Path sourceRoot) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(sourceRoot, BasicFileAttributes.class);
+        Object identity = Objects.requireNonNullElse(attributes.fileKey(), attributes.creationTime());
+        return LocalFiles.computeHashName(identity.toString()) + ".hashes";
     }
 
     private void appendRecord(long recordId, byte[] ciphertext) {

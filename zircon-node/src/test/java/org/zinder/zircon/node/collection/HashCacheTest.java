@@ -45,6 +45,20 @@ class HashCacheTest {
     }
 
     @Test
+    void cacheNameDoesNotDependOnTheSourcePath() throws IOException {
+        Path original = Files.createDirectory(input.resolve("original"));
+        Path renamed = input.resolve("renamed");
+        SourceFile file = scanFile();
+        input = original;
+        getHash(file, LATER);
+
+        input = Files.move(original, renamed);
+        getHash(file, LATER);
+
+        assertThat(state.toFile().list()).hasSize(1);
+    }
+
+    @Test
     void modifiedFileOfTheSameSizeIsReadAgain() throws IOException {
         ContentHash hash = getHash(scanFile(), LATER);
         Files.setLastModifiedTime(Files.writeString(path, "other"), FileTime.fromMillis(1000));
