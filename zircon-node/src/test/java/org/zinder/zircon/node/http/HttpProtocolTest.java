@@ -75,6 +75,18 @@ class HttpProtocolTest {
     }
 
     @Test
+    void http10GetsOnlyResponsesWithALength() throws Exception {
+        String id = server.publishDirectory("a.txt");
+        for (Map.Entry<String, Integer> expected :
+                Map.of("", 505, "/a.txt", 200).entrySet()) {
+            try (Socket socket = server.sendRawText("GET /v1/files/" + id + expected.getKey()
+                    + " HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer " + API_TOKEN + "\r\n\r\n")) {
+                assertThat(readStatusLine(socket)).isEqualTo("HTTP/1.1 " + expected.getValue());
+            }
+        }
+    }
+
+    @Test
     void malformedOrOversizedRequestGetsBadRequest() throws Exception {
         for (String requestLine : List.of("GET /v1/files/%zz", "GET /" + "a".repeat(20_000), "NONSENSE")) {
             try (Socket socket = server.startRawRequest(requestLine)) {

@@ -128,6 +128,11 @@ public final class Exchange {
             throw new IOException("the response has already begun");
         }
         boolean http11 = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+        if (!http11 && lengthBytes == UNKNOWN_LENGTH && !isHead()) {
+            throw new Problem(
+                    HttpResponseStatus.HTTP_VERSION_NOT_SUPPORTED,
+                    "this request needs HTTP/1.1, since HTTP/1.0 cannot show that the response is incomplete");
+        }
         keepAlive = http11 && HttpUtil.isKeepAlive(request) && isBodyConsumed();
         responseStarted = true;
         HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
@@ -135,7 +140,7 @@ public final class Exchange {
         HttpUtil.setKeepAlive(response, keepAlive);
         if (lengthBytes != UNKNOWN_LENGTH) {
             HttpUtil.setContentLength(response, lengthBytes);
-        } else if (http11 && !isHead()) {
+        } else if (!isHead()) {
             HttpUtil.setTransferEncodingChunked(response, true);
         }
         connection.write(response, false);
