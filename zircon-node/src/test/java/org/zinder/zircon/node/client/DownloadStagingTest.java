@@ -24,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +180,23 @@ class DownloadStagingTest extends ClientFixture {
         assertThat(file).hasSize(1);
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                 .isEqualTo("rw-------");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rw-r-----", "rw-rw-r--"})
+    @EnabledOnOs(OS.LINUX)
+    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can assign any group")
+    void replacedFileKeepsItsGroup(String permissions) throws IOException {
+        Path file = Files.writeString(output.resolve("shared"), "old content");
+        Files.setAttribute(
+                Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(permissions)), "unix:gid", 23_456);
+
+        downloader.download(publishBytes("a", new byte[1]), file);
+
+        assertThat(file).hasBinaryContent(new byte[1]);
+        assertThat(Files.getAttribute(file, "unix:gid")).isEqualTo(23_456);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo(permissions);
     }
 
     @Test
