@@ -8,5 +8,6 @@
 - **Cost:** One more pass over the elements of an XHTML document.
 - **Test:** `FigureBrowserTest.xmlWithUpperCaseTagsIsShownWhole`.
 
-**Open.** A second independent test showed that upper-case tags in the SVG and MathML namespaces are still dropped without a notice, so
-a fraction of 1 and 2 reads "12". `FigureBrowserTest.xmlWithUpperCaseMathMlKeepsItsFraction` is expected to fail.
+**SVG and MathML.** A second independent test showed that upper-case tags in these namespaces were still dropped, so a fraction of 1 and 2
+read "12". They are now converted too. SVG has names with mixed case, such as `viewBox`, which the browser's HTML parser supplies. A drawing
+also gets its namespace if it lacks it, as with `XMLNS`. The tests are `xmlWithUpperCaseMathMlKeepsItsFraction` and `xmlWithUpperCaseSvgIsDrawn`.

@@ -14,8 +14,12 @@ PDF search. Each line or block follows the majority of its letters.
 **Test.** `WritingSystemBrowserTest`.
 
 **Cost.** The text layer of a PDF page appears at once instead of in parts. Visual order is ambiguous where numbers adjoin Latin
-words, and mirrored brackets are left as the file has them.
+words.
 
 **Found in the fix** by an independent test of the clients: Hebrew text showed `%20` for 20%, and a browser's PDF `)text(`. A percent or
-currency sign now stays with its number unless the line is Arabic (`percentSignFollowsItsNumber…`). The brackets are still open, since a
-file does not say whether it has mirrored them (`bracketsEncloseTheirText…` is expected to fail).
+currency sign now stays with its number unless the line is Arabic (`percentSignFollowsItsNumber…`).
+
+A file does not say whether it maps a mirrored bracket to the typed character or to the one that it looks like. But an opening bracket precedes
+a word, and a closing one follows it. So each kind of bracket is mirrored if most of its right-to-left occurrences on a page contradict that. A
+pair also stays in one run, as in `f(x)` (`bracketsEncloseTheirText…`). Of 11 lines with brackets that Chromium exported, 1 was right before
+and all are now. Brackets that have a space on both sides give no evidence, and a page with only those stays as the file has it.

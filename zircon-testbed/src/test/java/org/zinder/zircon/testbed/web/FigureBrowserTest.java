@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each part of a document is either shown, or replaced by a notice. */
 class FigureBrowserTest extends BrowserTestBase {
@@ -109,7 +108,6 @@ class FigureBrowserTest extends BrowserTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "names in the MathML namespace keep their case", withExceptions = AssertionError.class)
     void xmlWithUpperCaseMathMlKeepsItsFraction() throws IOException {
         String page = """
                 <?xml version="1.0"?><html xmlns="http://www.w3.org/1999/xhtml"><body><p>one</p>
@@ -118,6 +116,27 @@ class FigureBrowserTest extends BrowserTestBase {
         browser.waitForFrameText("one");
         assertThat(browser.evaluateScript(FRAME + ".querySelector('mfrac') !== null"))
                 .isEqualTo(true);
+    }
+
+    @Test
+    void xmlWithUpperCaseSvgIsDrawn() throws IOException {
+        String content = """
+                <DEFS><LINEARGRADIENT ID="paint"><STOP STOP-COLOR="lime"/></LINEARGRADIENT></DEFS>
+                <RECT WIDTH="1" HEIGHT="1" FILL="url(#paint)"/>""";
+        String page = """
+                <?xml version="1.0"?><html xmlns="http://www.w3.org/1999/xhtml"><body>
+                <SVG xmlns="http://www.w3.org/2000/svg" WIDTH="20" HEIGHT="20" VIEWBOX="0 0 1 1">%1$s</SVG>
+                <svg xmlns="http://www.w3.org/2000/svg" width="20" height="20" viewBox="0 0 1 1">%1$s</svg>
+                <SVG XMLNS="http://www.w3.org/2000/svg" WIDTH="20" HEIGHT="20" VIEWBOX="0 0 1 1">%1$s</SVG>
+                </body></html>""".formatted(content);
+        browser.openLink(publishTexts(Map.of("a.html", page)) + "/a.html");
+        browser.waitForScript("""
+                [...%s.images].filter(image => {
+                  if (image.naturalWidth === 0) return false;
+                  const context = document.createElement("canvas").getContext("2d");
+                  context.drawImage(image, 0, 0);
+                  return context.getImageData(10, 10, 1, 1).data.join() === "0,255,0,255";
+                }).length === 3""".formatted(FRAME));
     }
 
     @Test

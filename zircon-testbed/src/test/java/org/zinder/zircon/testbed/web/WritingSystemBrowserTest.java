@@ -8,8 +8,8 @@ import static org.zinder.zircon.testbed.web.EpubFixture.createChapter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Keys;
 
 /** Letter variants, digits, the direction of lines, and vertical text. */
@@ -79,13 +79,24 @@ class WritingSystemBrowserTest extends BrowserTestBase {
 
     /** A browser's PDF export maps a mirrored bracket to the character that it looks like. Other programs do not. */
     @Test
-    @ExpectedToFail(
-            value = "a PDF does not say whether its brackets are mirrored",
-            withExceptions = AssertionError.class)
     void bracketsEncloseTheirTextInRightToLeftPdfText() throws IOException {
-        openTextView("(\u05d1\u05d0) \u05d2");
-        browser.waitForFrameText("\u05d0\u05d1");
-        assertThat((String) browser.evaluateScript(FRAME + ".body.innerText")).contains("(\u05d0\u05d1)");
+        // Upper-case letters stand for Hebrew ones.
+        Map<String, String> textsByGlyphs = Map.of(
+                "(BA) C", "C (AB)",
+                ")BA( D", "D (AB)",
+                "[12] f(x) «DC» BA", "AB «CD» [12] f(x)",
+                "(DC) f(x) BA", "AB f(x) (CD)",
+                "read (DC) BA now (or not)", "read AB (CD) now (or not)");
+        for (Map.Entry<String, String> line : textsByGlyphs.entrySet()) {
+            openTextView(convertToHebrew(line.getKey()));
+            browser.waitForFrameText(convertToHebrew(line.getValue()));
+        }
+    }
+
+    private static String convertToHebrew(String text) {
+        return Pattern.compile("[A-Z]")
+                .matcher(text)
+                .replaceAll(letter -> Character.toString(letter.group().charAt(0) - 'A' + 0x5d0));
     }
 
     private void openTextView(String glyphs) throws IOException {

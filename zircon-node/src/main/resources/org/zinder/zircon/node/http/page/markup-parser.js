@@ -1,6 +1,8 @@
 // Parses HTML and XML into inert documents, which load and run nothing.
 
-const HTML_NAMESPACES = new Set([null, "http://www.w3.org/1999/xhtml"]);
+const LOWER_CASE_NAMESPACES = new Set([null, "http://www.w3.org/1999/xhtml", "http://www.w3.org/1998/Math/MathML"]);
+const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+const NAME_WITH_UPPER_CASE = /^(?=.*[A-Z])[A-Za-z][A-Za-z\d-]*$/;
 const DECLARATION_BYTES = 4096;
 const ENCODING_DECLARATION = /(?:^<\?xml\s[^>]*encoding|<meta\s[^>]*charset)\s*=\s*["']?\s*([\w:.-]+)/i;
 /** HTML ignores the slash in `<title/>`, and would take the rest of the file as the element's text. */
@@ -26,24 +28,48 @@ export function parseMarkup(text, isXhtml) {
   return new DOMParser().parseFromString(isXhtml ? convertXmlSyntax(html) : html, "text/html");
 }
 
-/** Converts the names of HTML elements and attributes to lower case, as the HTML parser does. SVG keeps its case. */
+/** Gives the names of HTML, MathML and SVG elements and their attributes the case that the HTML parser would. */
 function normalizeHtmlNames(xml) {
-  const elements = Document.prototype.querySelectorAll.call(xml, ":not(form, svg, svg *)");
-  if (elements[0]?.localName.toLowerCase() !== "html") return xml;
+  const elements = Document.prototype.querySelectorAll.call(xml, ":not(form)");
+  if (!/^(html|svg)$/i.test(elements[0]?.localName)) return xml;
+  const svgNames = new Map();
+  const getSvgName = (name) => svgNames.get(name) ?? svgNames.set(name, parseSvgName(name)).get(name);
   for (const element of elements) {
-    if (!HTML_NAMESPACES.has(element.namespaceURI)) continue;
-    for (const { name, value } of [...element.attributes]) {
-      if (/^[a-z]+$/i.test(name) && !element.hasAttribute(name.toLowerCase())) element.setAttribute(name.toLowerCase(), value);
+    const isSvg = isSvgContent(element);
+    if (!isSvg && !LOWER_CASE_NAMESPACES.has(element.namespaceURI)) continue;
+    const normalizeName = (name) => (!NAME_WITH_UPPER_CASE.test(name) ? name : isSvg ? getSvgName(name) : name.toLowerCase());
+    for (const { namespaceURI, prefix, localName, value } of [...element.attributes]) {
+      const name = normalizeName(localName);
+      if (prefix === "xmlns" || name === "xmlns" || element.hasAttributeNS(namespaceURI, name)) continue;
+      element.setAttributeNS(namespaceURI, prefix === null ? name : `${prefix}:${name}`, value);
     }
-    const tag = element.localName.toLowerCase();
-    if (tag === element.localName || !/^[a-z]+\d?$/.test(tag)) continue;
+    const tag = normalizeName(element.localName);
+    if (tag === element.localName && (!isSvg || element.namespaceURI === SVG_NAMESPACE)) continue;
     // An element without a namespace has no behavior, and unlike a form no properties that its children can shadow.
-    const replacement = Document.prototype.createElementNS.call(xml, null, tag);
-    for (const attribute of element.attributes) replacement.setAttributeNodeNS(attribute.cloneNode());
+    // The text of a drawing needs its namespace, because the browser renders it and not the sanitizer.
+    const keepsNamespace = tag !== "form" && element.closest("foreignObject") !== null;
+    const namespace = isSvg ? SVG_NAMESPACE : keepsNamespace ? element.namespaceURI : null;
+    const replacement = Document.prototype.createElementNS.call(xml, namespace, tag);
+    for (const attribute of element.attributes) {
+      if (attribute.name !== "xmlns") replacement.setAttributeNodeNS(attribute.cloneNode());
+    }
     while (element.firstChild !== null) replacement.append(element.firstChild);
     element.replaceWith(replacement);
   }
   return xml;
+}
+
+/** As in HTML, a drawing need not declare its namespace. The parent of `element` must have been normalized. */
+function isSvgContent(element) {
+  const { namespaceURI, localName, parentNode } = element;
+  return namespaceURI === SVG_NAMESPACE || (LOWER_CASE_NAMESPACES.has(namespaceURI)
+    && (/^svg$/i.test(localName) || (parentNode instanceof SVGElement && parentNode.localName !== "foreignObject")));
+}
+
+/** The HTML parser has the tables of the SVG names with mixed case, such as `clipPath` and `viewBox`. */
+function parseSvgName(name) {
+  const element = new DOMParser().parseFromString(`<svg><${name} ${name}>`, "text/html").querySelector("svg > *");
+  return [element?.localName, element?.attributes[0].name].find((parsed) => /[A-Z]/.test(parsed ?? "")) ?? name.toLowerCase();
 }
 
 /** The HTML parser would leave each self-closed element open, and take a CDATA section as a comment. */

@@ -6,6 +6,8 @@ import { inferDirection, RIGHT_TO_LEFT_LETTER } from "./text-direction.js";
 /** These match the types of `getBidiType`. */
 const LEFT_TO_RIGHT_RUN = /(?=[^R]*L)[LN](?:[^R]*[LN])?|T*N+(?:SN+)*T*/g;
 const RIGHT_TO_LEFT_RUN = /R(?:[^L]*R)?/g;
+/** Each opening bracket has an even index, and its closing one the next. */
+const BRACKETS = [..."()[]{}«»‹›"];
 
 /** Applies to the text layer, the search and `getTextContent`, whose offsets must agree. Returns `pdf`. */
 export function enableLogicalTextOrder(pdf) {
@@ -20,7 +22,7 @@ function streamTextContent(options) {
   return Object.getPrototypeOf(this).streamTextContent.call(this, options).pipeThrough(new TransformStream({
     transform: (chunk) => chunks.push(chunk),
     flush: (controller) => controller.enqueue({
-      items: reorderItems(chunks.flatMap(({ items }) => items)),
+      items: correctBrackets(reorderItems(chunks.flatMap(({ items }) => items))),
       styles: Object.assign(Object.create(null), ...chunks.map(({ styles }) => styles)),
       lang: chunks[0]?.lang ?? null,
     }),
@@ -31,8 +33,10 @@ function reorderItems(items) {
   const replacements = new Map();
   for (const segment of splitSegments(items.filter(({ str }) => str !== undefined))) {
     const texts = segment.map(({ str }) => str.trim()).filter(Boolean);
-    if (texts.length < 2 || !RIGHT_TO_LEFT_LETTER.test(texts.join(""))) continue;
-    const reordered = createItems(reorderGlyphs(segment.flatMap(listGlyphs), inferDirection(texts.join(""))));
+    const text = texts.join("");
+    // PDF.js does not keep a pair of brackets in one run, so a single item with brackets is reordered too.
+    if (!RIGHT_TO_LEFT_LETTER.test(text) || (texts.length < 2 && !BRACKETS.some((bracket) => text.includes(bracket)))) continue;
+    const reordered = createItems(reorderGlyphs(segment.flatMap(listGlyphs), inferDirection(text), true));
     reordered.at(-1).hasEOL = segment.at(-1).hasEOL;
     segment.forEach((item, index) => replacements.set(item, index === 0 ? reordered : []));
   }
@@ -60,22 +64,78 @@ function isRightOf(item, first) {
 
 /** Returns the characters of `item` in visual order. */
 function listGlyphs(item) {
-  return reorderGlyphs([...item.str].map((character) => ({ character })), item.dir)
+  return reorderGlyphs([...item.str].map((character) => ({ character })), item.dir, false)
     .map(({ character }, index, { length }) => ({ character, item, index, width: item.width / length }));
 }
 
 /** Converts visual order to logical order, and the reverse, in text whose base direction is `direction`. */
-function reorderGlyphs(glyphs, direction) {
+function reorderGlyphs(glyphs, direction, pairsBrackets) {
   const isRightToLeft = direction === "rtl";
   const result = isRightToLeft ? glyphs.toReversed() : [...glyphs];
-  // After an Arabic letter, a percent or currency sign is no part of its number.
-  const isArabic = glyphs.some(({ character }) => /\p{sc=Arabic}/u.test(character));
-  const types = result.map(getBidiType).join("").replaceAll("T", isArabic ? "O" : "T");
-  for (const { 0: { length }, index } of types.matchAll(isRightToLeft ? LEFT_TO_RIGHT_RUN : RIGHT_TO_LEFT_RUN)) {
-    const run = result.slice(index, index + length);
-    (isRightToLeft ? run.reverse() : reorderGlyphs(run, "rtl")).forEach((glyph, offset) => (result[index + offset] = glyph));
+  for (const { start, end } of listOppositeRuns(result, isRightToLeft, pairsBrackets)) {
+    const run = result.slice(start, end);
+    (isRightToLeft ? run.reverse() : reorderGlyphs(run, "rtl", pairsBrackets)).forEach((glyph, offset) => (result[start + offset] = glyph));
   }
   return result;
+}
+
+/** Returns {start, end} of each run against the base direction. With `pairsBrackets`, it takes in adjacent brackets that it lacks. */
+function listOppositeRuns(glyphs, isRightToLeft, pairsBrackets) {
+  // After an Arabic letter, a percent or currency sign is no part of its number.
+  const isArabic = glyphs.some(({ character }) => /\p{sc=Arabic}/u.test(character));
+  const types = glyphs.map(getBidiType).join("").replaceAll("T", isArabic ? "O" : "T");
+  let previousEnd = 0;
+  return Array.from(types.matchAll(isRightToLeft ? LEFT_TO_RIGHT_RUN : RIGHT_TO_LEFT_RUN), ({ 0: { length }, index: start }) => {
+    let end = start + length;
+    const countCharacter = (expected) => glyphs.slice(start, end).filter(({ character }) => character === expected).length;
+    const completesPair = ({ character }) => pairsBrackets && countCharacter(character) < countCharacter(mirrorBracket(character));
+    while (end < glyphs.length && completesPair(glyphs[end])) end++;
+    while (start > previousEnd && completesPair(glyphs[start - 1])) start--;
+    return { start, end: (previousEnd = end) };
+  });
+}
+
+/**
+ * Right-to-left text is drawn with mirrored brackets. Some files map such a glyph to the character that was typed, and
+ * others to the one that it looks like. An opening bracket precedes a word and a closing one follows it, so each kind of
+ * bracket is mirrored if most of its right-to-left occurrences on the page contradict that.
+ */
+function correctBrackets(items) {
+  const lines = [[]];
+  const glyphsByItem = new Map(items.map((item) => [item, Array.from(item.str ?? "", (character) => ({ character }))]));
+  for (const [item, glyphs] of glyphsByItem) {
+    lines.at(-1).push(glyphs);
+    if (item.hasEOL) lines.push([]);
+  }
+  const brackets = lines.flatMap((line) => listRightToLeftBrackets(line.flat()));
+  for (const group of Map.groupBy(brackets, ({ glyph }) => BRACKETS.indexOf(glyph.character) >> 1).values()) {
+    if (group.reduce((sum, { score }) => sum + score, 0) >= 0) continue;
+    for (const { glyph } of group) glyph.character = mirrorBracket(glyph.character);
+  }
+  return items.map((item) => (item.str ? { ...item, str: joinCharacters(glyphsByItem.get(item)) } : item));
+}
+
+/** The `score` of a bracket is 1 if only its inner side adjoins a word, -1 if only its outer side does, and otherwise 0. */
+function listRightToLeftBrackets(glyphs) {
+  const text = joinCharacters(glyphs);
+  if (!RIGHT_TO_LEFT_LETTER.test(text)) return [];
+  const isRightToLeft = inferDirection(text) === "rtl";
+  const runs = listOppositeRuns(glyphs, isRightToLeft, true);
+  const isInWord = (index) => /[\p{L}\p{M}\p{N}]/u.test(glyphs[index]?.character ?? "");
+  return glyphs.flatMap((glyph, index) => {
+    const bracketIndex = BRACKETS.indexOf(glyph.character);
+    if (bracketIndex < 0 || isRightToLeft === runs.some(({ start, end }) => start <= index && index < end)) return [];
+    const innerStep = bracketIndex % 2 === 0 ? 1 : -1;
+    return { glyph, score: isInWord(index + innerStep) - isInWord(index - innerStep) };
+  });
+}
+
+function mirrorBracket(character) {
+  return BRACKETS[BRACKETS.indexOf(character) ^ 1] ?? character;
+}
+
+function joinCharacters(glyphs) {
+  return glyphs.map(({ character }) => character).join("");
 }
 
 /** R and L are letters by their direction, N is a digit, S can separate the digits of one number, T can adjoin it, and O is the rest. */
@@ -99,7 +159,7 @@ function createItems(glyphs) {
     const advance = (index * width) / Math.hypot(scaleX, skewY);
     return {
       ...item,
-      str: group.map(({ character }) => character).join(""),
+      str: joinCharacters(group),
       width: group.length * width,
       transform: [scaleX, skewY, skewX, scaleY, x + advance * scaleX, y + advance * skewY],
       hasEOL: false,
