@@ -15,3 +15,6 @@ sanitizer resolves against `base` and hit-tests image maps itself.
 `WritingSystemBrowserTest.pageBoxAcceptsPersianDigits`.
 
 **Cost.** None. The regions of an image map cannot be reached by keyboard.
+
+**Found in the fix:** A position held only the viewport's offset, so Back did nothing if the body scrolled by itself. It now includes the
+scroll containers that the reading keys use (`backRestoresThePositionOfABodyThatScrollsByItself`).

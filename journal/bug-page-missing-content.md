@@ -14,5 +14,9 @@ keys scroll along the writing mode's block axis.
 
 **Test.** `FigureBrowserTest`, `OutageBrowserTest.imagesAndStyleSheets…`, `WritingSystemBrowserTest.pagingShowsEveryParagraph…`.
 
-**Cost.** A retried image is held in memory, up to 32 MB. Backgrounds, fonts and imports that a style sheet loads are still not
-retried (`KnownIssuesBrowserTest.importOfAStyleSheetLoadsAfterAnOutage`, expected to fail).
+**Cost.** A retried image is held in memory, up to 32 MB.
+
+**Imports, fonts and backgrounds** were at first not retried, since no element reports their failure. The page now reads the frame's resource
+timing twice a second, requests each failed URL until it arrives, and then inserts each rule with a URL again. Replacing the `style` and
+`link` elements was not enough: both browsers reused an inline sheet with the same text, and one of them a linked sheet. Such a resource is
+fetched twice, and the document's others once more (`OutageBrowserTest.importsBackgroundsAndFontsLoadAfterAnOutage`).

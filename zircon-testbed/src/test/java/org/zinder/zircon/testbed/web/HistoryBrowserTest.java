@@ -105,4 +105,24 @@ class HistoryBrowserTest extends BrowserTestBase {
     private void waitForPageNumber(int pageNumber) {
         browser.waitForScript("document.querySelector('#page-number').value === '" + pageNumber + "'");
     }
+
+    @Test
+    void backRestoresThePositionOfABodyThatScrollsByItself() throws IOException {
+        String paragraphs = "<p>The caravan went on.</p>".repeat(100);
+        String page =
+                "<!doctype html><style>html { overflow: hidden } body { position: fixed; inset: 0; overflow: auto }</style>"
+                        + "<a id=first href=#second>1</a>" + paragraphs + "<a id=second href=#note>2</a>" + paragraphs
+                        + "<p id=note>Note";
+        browser.openLink(publishTexts(Map.of("a.html", page)) + "/a.html");
+        browser.clickInFrame("#first");
+        browser.waitUntilInViewport(FRAME + ".getElementById('second')");
+        double offset = browser.evaluateNumber(FRAME + ".body.scrollTop -= 100");
+        browser.evaluateScript(FRAME + ".getElementById('second').click()");
+        browser.waitUntilInViewport(FRAME + ".getElementById('note')");
+
+        browser.getDriver().navigate().back();
+        browser.waitForScript("Math.abs(%s.body.scrollTop - %s) < 2".formatted(FRAME, offset));
+        browser.getDriver().navigate().back();
+        browser.waitForScript(FRAME + ".body.scrollTop === 0");
+    }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WindowType;
@@ -106,5 +107,46 @@ class OutageBrowserTest extends BrowserTestBase {
         browser.waitForScript(FRAME + ".querySelector('img').naturalWidth === 70");
         browser.waitForScript("getComputedStyle(" + FRAME + ".querySelector('h1')).fontSize === '33px'");
         browser.waitForScript(FRAME + ".body.innerText.trim() === 'Title'");
+    }
+
+    @Test
+    void importsBackgroundsAndFontsLoadAfterAnOutage() throws IOException {
+        String image = "<svg xmlns='http://www.w3.org/2000/svg' width='70' height='20'/>";
+        String link = publishTexts(Map.of(
+                "a.html", """
+                        <style>@import url(late.css);</style><link rel=stylesheet href=main.css><link rel=stylesheet href=outer.css>
+                        <style>h2 { background: url(late.2.svg) }</style>
+                        <h1>Title</h1><h2>Subtitle</h2><p style="background: url(late.3.svg)">Text""",
+                "main.css", """
+                        @font-face { font-family: Late; src: url(late.woff2) }
+                        h1 { background: url(late.1.svg); font-family: Late }""",
+                "late.css", "h1 { font-size: 33px }",
+                "outer.css", "@import url(late.2.css);",
+                "late.2.css", "h2 { font-size: 22px }",
+                "late.1.svg", image,
+                "late.2.svg", image,
+                "late.3.svg", image,
+                "late.woff2", "font"));
+        List<String> names = List.of("late.css", "late.2.css", "late.1.svg", "late.2.svg", "late.3.svg", "late.woff2");
+        apiProxy.stubResponses("/late.", 503, RETRY_LATER);
+        browser.openLink(link + "/a.html");
+        names.forEach(name -> waitForFrameRequest(name, 0));
+        // A linked style sheet with a failed import is reloaded once at the start of the outage.
+        waitForFrameRequest("late.2.css", 1);
+
+        apiProxy.removeStubs();
+
+        names.forEach(name -> waitForFrameRequest(name, 1));
+        browser.waitForScript("getComputedStyle(" + FRAME + ".querySelector('h1')).fontSize === '33px'");
+        browser.waitForScript("getComputedStyle(" + FRAME + ".querySelector('h2')).fontSize === '22px'");
+    }
+
+    /** The page's own requests have the destination "empty". */
+    private void waitForFrameRequest(String name, int previousCount) {
+        Pattern request = Pattern.compile(
+                "(?i)/" + Pattern.quote(name) + "\\S* HTTP/1.1\r\n(?:.+\r\n)*?sec-fetch-dest: (?:style|image|font)");
+        browser.waitUntil(
+                "request " + (previousCount + 1) + " of the frame for " + name,
+                () -> request.matcher(apiProxy.getReceivedText()).results().count() > previousCount);
     }
 }

@@ -30,6 +30,11 @@ export class BlockAxis {
     return [...axes, outer];
   }
 
+  /** Whether `element` is inside the scroller, and that is not at its start. */
+  scrollsElement(element) {
+    return this.offset > 0 && this.#scroller !== element && this.#scroller.contains(element);
+  }
+
   /** Returns whether the offset has changed. */
   scrollBy(pixels) {
     const previousOffset = this.offset;

@@ -50,7 +50,7 @@ export class BookReader {
     bindReadingKeys(this.element, this.frame.scroller, { turnPage, changeZoom, searchBar }, signal);
     await this.#restorePosition();
     watchPosition(() => signal.aborted || this.#restorePosition().catch(reportError));
-    this.frame.document.addEventListener("scroll", () => this.#savePosition(), { signal });
+    this.frame.document.addEventListener("scroll", () => this.#savePosition(), { capture: true, signal });
   }
 
   /**

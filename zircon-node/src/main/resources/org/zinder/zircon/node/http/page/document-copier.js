@@ -53,6 +53,7 @@ export class DocumentCopier {
   *copyDocument(source) {
     this.#basePath = findBasePath(source, this.#options.path);
     this.#resources = new DocumentResources(this.#basePath, this.#options);
+    if (this.#target.defaultView !== null) this.#resources.watchStyleResources(this.#target);
     this.#imageMaps = new Map([...Document.prototype.querySelectorAll.call(source, "map")]
       .map((map) => [`#${map.getAttribute("name") ?? map.id}`, map]));
     yield* this.#copyChildren(source, this.#target.body);

@@ -70,7 +70,7 @@ export class DocumentFrame {
    */
   getPosition() {
     const axis = new BlockAxis(this.scroller);
-    const position = { offset: axis.offset };
+    const position = { offset: axis.offset, nestedOffsets: this.#listNestedAxes().map(({ offset }) => offset) };
     for (let low = 0, high = this.#elements.length; low < high; ) {
       const middle = (low + high) >>> 1;
       let index = middle;
@@ -86,12 +86,20 @@ export class DocumentFrame {
     return position;
   }
 
-  scrollToPosition({ offset, elementIndex, elementFraction }) {
+  scrollToPosition({ offset, nestedOffsets = [], elementIndex, elementFraction }) {
     const axis = new BlockAxis(this.scroller);
     axis.offset = offset;
-    if (this.#elements?.[elementIndex] === undefined) return;
-    const { start, size } = axis.measureBox(this.#elements[elementIndex]);
-    axis.offset += start + elementFraction * size;
+    const nestedAxes = this.#listNestedAxes();
+    nestedAxes.forEach((nestedAxis, index) => (nestedAxis.offset = nestedOffsets[index] ?? 0));
+    const element = this.#elements?.[elementIndex];
+    if (element === undefined) return;
+    const { start, size } = axis.measureBox(element);
+    (nestedAxes.findLast((nestedAxis) => nestedAxis.scrollsElement(element)) ?? axis).offset += start + elementFraction * size;
+  }
+
+  /** The axes of the scroll containers that the reading keys scroll before the viewport, outermost first. */
+  #listNestedAxes() {
+    return BlockAxis.listNested(this.scroller).slice(0, -1).reverse();
   }
 
   scrollToRange(range) {

@@ -5,6 +5,7 @@ import { createElement } from "./dom.js";
 import { DrawingStyles } from "./drawing-styles.js";
 import { encodePath, resolveReference } from "./references.js";
 import { encodeDataUrl, ResourceLoader } from "./resource-loader.js";
+import { retryStyleResources } from "./style-retry.js";
 import { cloneWithDefinitions, encodeDrawing, listFileReferences } from "./svg-drawing.js";
 
 /** Drawings can share definitions, so their total length is not bounded by that of the document. */
@@ -16,12 +17,18 @@ export class DocumentResources {
   #drawings = [];
   #basePath;
   #collectionUrl;
+  #signal;
   #loader;
 
   constructor(basePath, { collectionUrl, signal }) {
     this.#basePath = basePath;
     this.#collectionUrl = collectionUrl;
-    this.#loader = new ResourceLoader(signal ?? AbortSignal.abort());
+    this.#signal = signal ?? AbortSignal.abort();
+    this.#loader = new ResourceLoader(this.#signal);
+  }
+
+  watchStyleResources(frameDocument) {
+    if (this.#collectionUrl) retryStyleResources(frameDocument, this.#collectionUrl, this.#loader, this.#signal);
   }
 
   /** Returns null unless `reference` points into the collection. */

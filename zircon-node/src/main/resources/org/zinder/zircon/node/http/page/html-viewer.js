@@ -44,5 +44,5 @@ export async function showHtml(viewer, file, context) {
   await showDocument(state.encoding);
   restorePosition();
   watchPosition(restorePosition);
-  frame.document.addEventListener("scroll", savePosition, { signal });
+  frame.document.addEventListener("scroll", savePosition, { capture: true, signal });
 }

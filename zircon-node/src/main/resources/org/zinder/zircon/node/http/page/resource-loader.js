@@ -19,11 +19,12 @@ export class ResourceLoader {
 
   /** Retries through any outage, and throws only for a permanent failure. `url` is below a ticket URL. */
   loadBlob(url) {
-    if (!this.#blobsByUrl.has(url)) this.#blobsByUrl.set(url, this.#fetchWithRetries(url));
+    if (!this.#blobsByUrl.has(url)) this.#blobsByUrl.set(url, this.fetchWithRetries(url));
     return this.#blobsByUrl.get(url);
   }
 
-  async #fetchWithRetries(url) {
+  /** As `loadBlob`, but always makes a new request and does not keep the result. */
+  async fetchWithRetries(url) {
     for (;;) {
       const attempt = this.#queueTails.shift().then(() => fetchBlob(url, this.#signal));
       this.#queueTails.push(attempt.catch(() => {}));
