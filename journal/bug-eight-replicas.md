@@ -1,10 +1,15 @@
-# A network with `--replicas 8` can lose data with a fifth of its nodes (open)
+# A network with `--replicas 8` could lose data with a fifth of its nodes
 
 **Found by** [the simulation of placement](replica-placement.md).
 
 **How it shows.** One in seven simultaneous losses of a fifth of 40,000 nodes takes all copies of some chunks.
 
-**Cause.** Eight copies are too few for that size. No change of the protocol helps. Refusing 4 and 8 would also refuse networks that
-accept the risk for the space, so the option stays.
+**Cause.** Eight copies are too few for that size, and `network init` accepted 4 and 8.
 
-**Test.** `RepairTest.chunkWithEightReplicasOutlastsTheLossOfAFifth` is expected to fail.
+**Fix.** `network init` accepts only 12, and exits with 2 otherwise, before it writes anything.
+
+**Still open** for a network that was created with 4 or 8. Its invites hold the count, and must still open. Nodes that took
+12 regardless would need 1.5 or 3 times the space, and a network without it would refuse all inserts after the upgrade.
+
+**Tests.** `NodeCommandsTest.initRefusesAReplicaCountThatCanLoseData`. `RepairTest.chunkWithEightReplicasOutlastsTheLossOfAFifth` is
+expected to fail.

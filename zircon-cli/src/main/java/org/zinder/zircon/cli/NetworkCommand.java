@@ -32,6 +32,7 @@ import picocli.CommandLine.Spec;
         description = "Create and change a network and its invites. Works offline.",
         synopsisSubcommandLabel = "COMMAND")
 final class NetworkCommand {
+    private static final int REPLICA_COUNT = 12;
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -50,10 +51,14 @@ final class NetworkCommand {
             @Option(
                             names = "--replicas",
                             paramLabel = "K",
-                            defaultValue = "12",
-                            description = "Copies of each chunk: 4, 8 or 12. Default: ${DEFAULT-VALUE}.")
+                            defaultValue = "" + REPLICA_COUNT,
+                            description = "Copies of each chunk. Only ${DEFAULT-VALUE} is accepted.")
                     int replicaCount)
             throws IOException {
+        if (replicaCount != REPLICA_COUNT) {
+            throw new IllegalArgumentException("--replicas must be " + REPLICA_COUNT + ", got " + replicaCount
+                    + "; with fewer copies, the loss of a fifth of the nodes can lose data");
+        }
         List<InetSocketAddress> seedAddresses = parseSeeds(seeds);
         SeedInvites seedInvites = SeedInvites.initializeNetwork(directory, seedAddresses, replicaCount);
         seedAddresses.forEach(seed -> printSeedInvite(seed, seedInvites.getFile(seed)));

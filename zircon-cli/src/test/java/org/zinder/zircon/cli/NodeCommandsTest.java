@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -96,6 +98,17 @@ class NodeCommandsTest {
         } finally {
             System.setProperty("user.dir", workingDirectory);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4", "8"})
+    void initRefusesAReplicaCountThatCanLoseData(String replicaCount) {
+        Path newAuthority = directory.resolve("new-authority");
+
+        runCommand("network", "init", newAuthority, "--seed", getSeedAddress(), "--replicas", replicaCount)
+                .assertFailure(2, "--replicas must be 12, got " + replicaCount);
+
+        assertThat(newAuthority).doesNotExist();
     }
 
     @Test
