@@ -6,7 +6,7 @@
 - **Cause:** A rule held if it had no violation. Only a `check` that exited with 0 was judged. Each pending search held one
   descriptor per node.
 - **Fix:** A rule without events is `not tested`. A corrupted file must get its state in one of three checks. A search takes
-  the file sizes at once, and opens the files when it is one of 8. **Still open:** parity and root chunks, which need an
-  encoder that is independent of the product.
-- **Cost:** None.
-- **Test:** `HistoryCheckerTest` and `CopyCounterTest`. `countsEveryChunkOfAFile` is expected to fail.
+  the file sizes at once, and opens the files when it is one of 8. `FileChunks` computes parity, index and root chunks
+  from the format's documentation, without the product's encoder.
+- **Cost:** The checker computes the parity between the end of a `put` and its count of the copies.
+- **Test:** `HistoryCheckerTest` and `CopyCounterTest`. `countsEveryChunkOfAFile` compares both encoders.

@@ -36,9 +36,9 @@ final class CommandWorkload {
     private static final int RESUME_ATTEMPTS = 3;
     private static final Duration RESUME_DELAY = Duration.ofSeconds(1);
 
-    /** Receives the data chunks of a file whose {@code put} began at {@code startMicros} and has just exited with 0. */
+    /** Receives all chunks of a file whose {@code put} began at {@code startMicros} and has just exited with 0. */
     interface SavedFileListener {
-        void onSaved(List<byte[]> dataChunks, long startMicros) throws IOException;
+        void onSaved(List<byte[]> chunks, long startMicros) throws IOException;
     }
 
     private final History history;
@@ -123,7 +123,9 @@ final class CommandWorkload {
         }
         if (publication.isPresent() && Files.isRegularFile(source)) {
             listener.onSaved(
-                    DataChunks.encodeContent(publication.get().getLinkId(), Files.readAllBytes(source)), startMicros);
+                    FileChunks.encodeFile(
+                            publication.get().getLinkId(), source.getFileName().toString(), Files.readAllBytes(source)),
+                    startMicros);
         }
         return publication;
     }

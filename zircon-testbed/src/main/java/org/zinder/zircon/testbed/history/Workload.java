@@ -59,7 +59,7 @@ final class Workload {
         random = new Random(settings.seed());
         nodes = new AtomicReference<>(cluster.readState().nodes());
         names = new NameWorkload(client, traceScanner, this::selectNode, this::addSavedFile, random);
-        commands = new CommandWorkload(cluster, history, settings, traceScanner, this::addDataChunks);
+        commands = new CommandWorkload(cluster, history, settings, traceScanner, this::addFileChunks);
         clusterSettings = cluster.readState().settings();
     }
 
@@ -86,7 +86,7 @@ final class Workload {
         return commands;
     }
 
-    /** The keys of the acknowledged chunks, and of the data chunks of the files that {@code put} published. */
+    /** The keys of the acknowledged chunks, and of all chunks of the files that {@code put} published. */
     List<String> listSavedKeys() {
         return List.copyOf(savedKeys);
     }
@@ -218,8 +218,14 @@ final class Workload {
     }
 
     /** Counts the copies of evenly spaced chunks, starting with the last one, which was sent last. */
-    private void addDataChunks(List<byte[]> chunks, long startMicros) throws IOException {
-        for (int index = chunks.size() - 1; index >= 0; index -= Math.ceilDiv(chunks.size(), COUNTED_CHUNKS_PER_FILE)) {
+    private void addFileChunks(List<byte[]> chunks, long startMicros) throws IOException {
+        int firstMirrorIndex = chunks.size() - FileChunks.MIRROR_COUNT;
+        for (byte[] mirror : chunks.subList(firstMirrorIndex, chunks.size())) {
+            recordCopies(mirror, startMicros);
+        }
+        for (int index = firstMirrorIndex - 1;
+                index >= 0;
+                index -= Math.ceilDiv(firstMirrorIndex, COUNTED_CHUNKS_PER_FILE)) {
             recordCopies(chunks.get(index), startMicros);
         }
         savedKeys.addAll(chunks.stream().map(Item::computeDigest).toList());

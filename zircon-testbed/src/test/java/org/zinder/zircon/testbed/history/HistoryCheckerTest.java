@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.FileEncoder;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.Metadata;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.testbed.history.Event.Answer;
 import org.zinder.zircon.testbed.history.Event.Operation;
 import org.zinder.zircon.testbed.history.Event.Request;
@@ -59,16 +61,25 @@ class HistoryCheckerTest {
         assertThat(HistoryReport.formatReport(events, Map.of())).containsPattern("repaired +holds");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The checker counts no copies of parity or root chunks",
-            withExceptions = AssertionError.class)
-    void countsEveryChunkOfAFile() {
-        byte[] content = new byte[DataChunks.BLOCK_BYTES - 1];
-        FileEncoder.Ending file =
-                new FileEncoder(FileKey.generate(new SecureRandom())).finish(content, Metadata.ofFile("a"));
+    /** The sizes give a root alone, one stripe, and index blocks. */
+    @ParameterizedTest
+    @ValueSource(ints = {DataChunks.MAX_INLINE_BYTES, DataChunks.BLOCK_BYTES - 1, 860 * DataChunks.BLOCK_BYTES + 1})
+    void countsEveryChunkOfAFile(int sizeBytes) {
+        byte[] content = Item.createFile(1, sizeBytes).generateContent();
+        FileEncoder encoder = new FileEncoder(FileKey.generate(new SecureRandom()));
+        List<Chunk> chunks = new ArrayList<>();
+        int offset = 0;
+        for (; offset + DataChunks.BLOCK_BYTES <= sizeBytes; offset += DataChunks.BLOCK_BYTES) {
+            chunks.addAll(encoder.append(Arrays.copyOfRange(content, offset, offset + DataChunks.BLOCK_BYTES)));
+        }
+        FileEncoder.Ending ending =
+                encoder.finish(Arrays.copyOfRange(content, offset, sizeBytes), Metadata.ofFile("a"));
+        chunks.addAll(ending.chunks());
 
-        assertThat(DataChunks.encodeContent(file.link().getId(), content)).hasSameSizeAs(file.chunks());
+        assertThat(FileChunks.encodeFile(ending.link().getId(), "a", content))
+                .map(chunk -> Chunk.of(chunk).getKey())
+                .containsExactlyInAnyOrderElementsOf(
+                        chunks.stream().map(Chunk::getKey).toList());
     }
 
     @Test
