@@ -28,6 +28,7 @@ final class ConfirmedInsert implements Cancellable {
     private Cancellable request = () -> {};
     private int roundCount;
     private int lowAnswerCount;
+    private boolean needsExtraCopy;
     private @Nullable Color fullColor;
 
     ConfirmedInsert(Session session, StampedChunk stampedChunk, int replicaCount, Consumer<InsertResult> callback) {
@@ -39,8 +40,10 @@ final class ConfirmedInsert implements Cancellable {
 
     void startRound(ColorSet colors) {
         roundCount++;
+        // A replica may have confirmed a copy that it lacks, and every coordinator selects it again.
+        needsExtraCopy |= lowAnswerCount > 0;
         lowAnswerCount = 0;
-        Operation.Insert insert = new Operation.Insert(stampedChunk);
+        Operation.Insert insert = new Operation.Insert(stampedChunk, needsExtraCopy);
         request = session.submitRequest(
                 new RequestPlan(
                         RequestPlan.Kind.INSERT,

@@ -8,6 +8,7 @@ import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.SavedEvidence.StoreIds;
+import org.zinder.zircon.core.model.ScrubProgress;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /**
@@ -60,6 +61,14 @@ public interface ChunkStore {
     default List<ChunkKey> pollDamagedKeys() {
         return List.of();
     }
+
+    /** The progress that was saved last before the store was opened, or null if there is none. */
+    default @Nullable ScrubProgress loadScrubProgress() {
+        return null;
+    }
+
+    /** Does not block. A crash or a disk fault may lose the latest calls, which only repeats some reads. */
+    default void saveScrubProgress(ScrubProgress progress) {}
 
     /** False while writes and deletions fail because of the disk. The store probes the disk and recovers by itself. */
     default boolean isWritable() {

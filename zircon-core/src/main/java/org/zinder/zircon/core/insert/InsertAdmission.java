@@ -75,8 +75,8 @@ public final class InsertAdmission {
     }
 
     /** The caller has checked {@link #canAdmit} and the stamp. Calls back exactly once. */
-    public void insertChunk(StampedChunk stampedChunk, Consumer<Answer> callback) {
-        waitingInserts.addLast(() -> startInsert(stampedChunk, callback));
+    public void insertChunk(StampedChunk stampedChunk, boolean needsExtraCopy, Consumer<Answer> callback) {
+        waitingInserts.addLast(() -> startInsert(stampedChunk, needsExtraCopy, callback));
         startWaitingInserts();
     }
 
@@ -86,7 +86,7 @@ public final class InsertAdmission {
         }
     }
 
-    private void startInsert(StampedChunk stampedChunk, Consumer<Answer> callback) {
+    private void startInsert(StampedChunk stampedChunk, boolean needsExtraCopy, Consumer<Answer> callback) {
         counters.increment(Counters.Event.COORDINATED_INSERTS);
         openInsertCount++;
         boolean settled = views.isSettled() && !views.isRearranging();
@@ -98,6 +98,7 @@ public final class InsertAdmission {
                         client,
                         view,
                         stampedChunk,
+                        needsExtraCopy,
                         hasMissedTwoColors,
                         (answer, hasSilentRecipient) -> {
                             openInsertCount--;

@@ -33,6 +33,7 @@ final class InsertCoordinator {
     private final Predicate<NodeSet> hasMissedTwoColors;
     private final Placement placement;
     private final StampedChunk stampedChunk;
+    private final boolean needsExtraCopy;
     private final Listener listener;
     private final Alarm alarm;
     private final long startedAtNanos;
@@ -57,6 +58,7 @@ final class InsertCoordinator {
             NeighborClient client,
             NeighborView view,
             StampedChunk stampedChunk,
+            boolean needsExtraCopy,
             Predicate<NodeSet> hasMissedTwoColors,
             Listener listener) {
         this.hasMissedTwoColors = hasMissedTwoColors;
@@ -65,6 +67,7 @@ final class InsertCoordinator {
         this.view = view;
         this.placement = view.getPlacement(stampedChunk.getKey().getLocation());
         this.stampedChunk = stampedChunk;
+        this.needsExtraCopy = needsExtraCopy;
         this.listener = listener;
         this.alarm = new Alarm(scheduler, this::onAlarm);
         this.startedAtNanos = scheduler.getNanoTime();
@@ -77,6 +80,7 @@ final class InsertCoordinator {
 
     private void advance() {
         if ((view.isSufficient(confirmed)
+                        && !isExtraCopyExpected()
                         && !hasMissedTwoColors.test(getUnconfirmedNodes().without(refusing)))
                 || isShortOfSpace()) {
             finish();
@@ -109,6 +113,14 @@ final class InsertCoordinator {
 
     private NodeSet getExpectedHolders() {
         return confirmed.with(pending.without(lagging));
+        NodeSet expectedHolders = confirmed.with(pending.without(lagging));
+        NodeSet recipients = placement.selectInsertRecipients(expectedHolders, asked);
+        return needsExtraCopy && recipients.isEmpty() && view.isSufficient(expectedHolders)
+                ? placement.selectExtraRecipient(expectedHolders, asked, view::isSufficient)
+                : recipients;
+    private boolean isExtraCopyExpected() {
+        return needsExtraCopy
+                && !pending.without(lagging).with(selectRecipients()).isEmpty();
     }
 
     private void sendStore(int index) {

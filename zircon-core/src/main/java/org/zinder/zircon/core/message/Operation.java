@@ -25,8 +25,16 @@ public sealed interface Operation {
     /** The answer is a {@link FetchResult}. For a series key it has the newest signed chunk of that series. */
     record Fetch(ChunkKey key) implements OnChunk {}
 
-    /** Stores the chunk on its replica set, in all colors. The answer is {@link Answer.ReplicaCount}. */
-    record Insert(StampedChunk stampedChunk) implements OnChunk {
+    /**
+     * Stores the chunk on its replica set, in all colors. The answer is {@link Answer.ReplicaCount}.
+     *
+     * @param needsExtraCopy whether the copies should suffice without any one of them, as far as there are nodes for that
+     */
+    record Insert(StampedChunk stampedChunk, boolean needsExtraCopy) implements OnChunk {
+        public Insert(StampedChunk stampedChunk) {
+            this(stampedChunk, false);
+        }
+
         @Override
         public ChunkKey key() {
             return stampedChunk.getKey();

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.zinder.zircon.core.model.Color;
 
 /**
@@ -88,6 +89,22 @@ public final class Placement {
      */
     public NodeSet selectInsertRecipients(NodeSet holders, NodeSet excluded) {
         return selectNodes(holders, index -> !excluded.contains(index), limits.getQuota(), limits.getCountedMaximum());
+    }
+
+    /**
+     * The closest candidate whose copy could substitute for that of one of {@code holders}, without which they fail
+     * {@code isSufficient}. The set is empty if there is none.
+     */
+    public NodeSet selectExtraRecipient(NodeSet holders, NodeSet excluded, Predicate<NodeSet> isSufficient) {
+        NodeSet requiredHolders = holders.filter(holder -> !isSufficient.test(holders.without(holder)));
+        return Arrays.stream(candidateOrder)
+                .filter(index -> !holders.contains(index) && !excluded.contains(index))
+                .filter(index -> requiredHolders.stream()
+                        .anyMatch(holder ->
+                                isSufficient.test(holders.without(holder).with(index))))
+                .mapToObj(NodeSet::of)
+                .findFirst()
+                .orElse(NodeSet.EMPTY);
     }
 
     /** The nodes that must pull a copy. A surplus in other colors may substitute for one copy of each color. */

@@ -31,6 +31,10 @@ final class KeySweep {
         this.action = action;
     }
 
+    long getCursor() {
+        return cursor;
+    }
+
     void setCursor(long location) {
         cursor = location;
         splitKey = null;

@@ -285,7 +285,7 @@ public final class Repair {
         }
         range.adjustRadius();
         handoff.onReconciled();
-        scrubber.onReconciled();
+        scrubber.onReconciled(MAINTENANCE_INTERVAL);
         scheduler.startIfDue();
     }
 

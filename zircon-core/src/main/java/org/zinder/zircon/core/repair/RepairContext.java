@@ -3,6 +3,7 @@ package org.zinder.zircon.core.repair;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.RepairPolicy;
+import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.ViewTracker;
@@ -31,6 +32,10 @@ public record RepairContext(
 
     Alarm createAlarm(Runnable task) {
         return new Alarm(host.scheduler(), task);
+    }
+
+    long drawLocation(Arc arc) {
+        return arc.start() + Math.unsignedMultiplyHigh(arc.span(), host.random().nextLong());
     }
 
     /** The used share of the store's capacity. */

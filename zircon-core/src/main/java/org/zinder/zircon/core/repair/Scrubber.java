@@ -1,12 +1,16 @@
 package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ScrubProgress;
 import org.zinder.zircon.core.support.Backoff;
 
 /**
  * Reads stored chunks, since a corrupt or unreadable chunk counts as a replica until the store has tried to read it.
- * Samples cover the store about once a month. One fault suggests more, so it starts a full pass.
+ * Samples cover the store about once a month. One fault suggests more, so it starts a full pass. Both continue after a
+ * restart.
  */
 final class Scrubber {
     private static final Duration SAMPLING_CYCLE_DURATION = Duration.ofDays(30);
@@ -30,15 +34,23 @@ final class Scrubber {
 
     private static final Duration MAX_PASS_PAUSE = Duration.ofDays(7);
 
+    /** A restart repeats at most this much of a full pass. */
+    private static final long SAVE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final RepairContext context;
     private final Runnable batchListener;
     private final KeySweep sampleSweep;
     private final KeySweep passSweep;
     private final Backoff passBackoff;
+    private final @Nullable ScrubProgress savedProgress;
     private boolean sampled;
     private boolean sampling;
     private boolean passPending;
     private long nextPassAtNanos;
+    private long nextSaveAtNanos;
+
+    /** See {@link ScrubProgress#passArc}. */
+    private @Nullable Arc passArc;
 
     /** {@code batchListener} runs after each batch of reads, which may have caused faults. */
     Scrubber(RepairContext context, Runnable batchListener) {
@@ -49,6 +61,11 @@ final class Scrubber {
         this.passBackoff =
                 new Backoff(MIN_PASS_PAUSE, MAX_PASS_PAUSE, context.host().random());
         this.nextPassAtNanos = context.getNanoTime();
+        this.savedProgress = context.getStore().loadScrubProgress();
+        if (savedProgress != null) {
+            sampleSweep.setCursor(savedProgress.sampleCursor());
+            passArc = savedProgress.passArc();
+        }
     }
 
     private static KeySweep createSweep(RepairContext context) {
@@ -56,12 +73,20 @@ final class Scrubber {
                 context, BATCH_SIZE, (key, completion) -> context.getStore().read(key, _ -> completion.run()));
     }
 
-    /** Takes the first sample once the node knows its range, which finds damage from the node's downtime. */
-    void onReconciled() {
+    /**
+     * Takes the first sample once the node knows its range, which finds damage from the node's downtime. It is the share
+     * of {@code sampleInterval}, since the node may stop before the next.
+     */
+    void onReconciled(Duration sampleInterval) {
         if (!sampled) {
             sampled = true;
-            sampleSweep.setCursor(drawLocation());
-            readSample(Duration.ZERO, () -> {});
+            ScrubProgress progress = Objects.requireNonNullElse(savedProgress, new ScrubProgress(drawLocation(), null));
+            sampleSweep.setCursor(progress.sampleCursor());
+            readSample(sampleInterval, () -> {
+                if (!passPending && passArc != null) {
+                    startPass(passArc);
+                }
+            });
         }
     }
 
@@ -77,28 +102,38 @@ final class Scrubber {
         runSampleBatches(Math.max(dueCount, Math.min(chunkCount, MIN_SAMPLE_SIZE)) / BATCH_SIZE + 1, callback);
     }
 
-    /** Schedules a full pass, unless one is scheduled or running. */
+    /** Schedules a full pass, unless one is scheduled or running. It starts where a restart has interrupted the last. */
     void onStoreFault() {
         if (passPending) {
             return;
         }
         passPending = true;
+        long start = passArc == null ? drawLocation() : passArc.start();
+        Arc arc = Arc.between(start, start - 1);
+        passArc = arc;
+        saveProgress();
         long delayNanos = nextPassAtNanos - context.getNanoTime();
         if (-delayNanos > MAX_PASS_PAUSE.toNanos()) {
             passBackoff.reset();
         }
-        context.host().scheduler().schedule(Math.max(0, delayNanos), () -> {
-            long start = drawLocation();
-            passSweep.setCursor(start);
-            runPassBatch(Arc.between(start, start - 1));
-        });
+        context.host().scheduler().schedule(Math.max(0, delayNanos), () -> startPass(arc));
     }
 
-    /** A random start in the node's range covers the store even if the node never runs for a whole cycle or pass. */
+    private void startPass(Arc arc) {
+        passPending = true;
+        passSweep.setCursor(arc.start());
+        runPassBatch(arc);
+    }
+
+    /** A random start in the node's range covers the store over many starts even if the disk cannot save the progress. */
     private long drawLocation() {
-        Arc arc = context.getView().toArc(context.getView().getOwnRange().extent());
-        return arc.start()
-                + Math.unsignedMultiplyHigh(arc.span(), context.host().random().nextLong());
+        return context.drawLocation(
+                context.getView().toArc(context.getView().getOwnRange().extent()));
+    }
+
+    private void saveProgress() {
+        nextSaveAtNanos = context.getNanoTime() + SAVE_INTERVAL_NANOS;
+        context.getStore().saveScrubProgress(new ScrubProgress(sampleSweep.getCursor(), passArc));
     }
 
     private void runSampleBatches(long batchCount, Runnable callback) {
@@ -108,6 +143,7 @@ final class Scrubber {
                 runSampleBatches(batchCount - 1, callback);
             } else {
                 sampling = false;
+                saveProgress();
                 callback.run();
             }
         });
@@ -117,6 +153,10 @@ final class Scrubber {
         long startNanos = context.getNanoTime();
         passSweep.runBatch(arc, hasMore -> {
             batchListener.run();
+            passArc = hasMore ? Arc.between(passSweep.getCursor(), arc.getEnd()) : null;
+            if (!hasMore || context.getNanoTime() >= nextSaveAtNanos) {
+                saveProgress();
+            }
             if (hasMore) {
                 long busyNanos = context.getNanoTime() - startNanos;
                 long intervalNanos = Math.max(MIN_BATCH_INTERVAL_NANOS, (long) (busyNanos / MAX_DISK_TIME_SHARE));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.RepairPolicy;
 import org.zinder.zircon.core.host.TrafficClass;
@@ -16,6 +17,7 @@ import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.support.Counters;
 
 /**
@@ -98,21 +100,33 @@ public final class Uploader {
     }
 
     private void sendCopy(PullQueue.Entry entry, Runnable completion) {
-        StorageQuery.Pull pull = entry.pull();
-        context.getStore().read(pull.key(), stored -> {
+        readForUpload(
+                entry.pull().key(),
+                entry.arrivalNanos(),
+                entry.pull().critical() ? CRITICAL_UPLINK_SHARE : UPLINK_SHARE,
+                stored -> {
+                    entry.responder().respond(new StorageAnswer.Copy(stored), TrafficClass.REPAIR);
+                    completion.run();
+                },
+                () -> {
+                    entry.responder().respond(KeyState.UNKNOWN, TrafficClass.CONTROL);
+                    completion.run();
+                });
+    }
+
+    /** Passes the chunk to {@code sender} once {@code share} of the uplink, from {@code startNanos} on, covers it. */
+    void readForUpload(ChunkKey key, long startNanos, double share, Consumer<StampedChunk> sender, Runnable onMissing) {
+        context.getStore().read(key, stored -> {
             if (stored == null) {
                 missListener.run();
-                entry.responder().respond(KeyState.UNKNOWN, TrafficClass.CONTROL);
-                completion.run();
+                onMissing.run();
                 return;
             }
-            long costBytes = context.getStore().getCostBytes(pull.key());
-            chunksSentAtNanos = Math.max(chunksSentAtNanos, entry.arrivalNanos())
-                    + getUploadNanos(costBytes, pull.critical() ? CRITICAL_UPLINK_SHARE : UPLINK_SHARE);
+            long costBytes = context.getStore().getCostBytes(key);
+            chunksSentAtNanos = Math.max(chunksSentAtNanos, startNanos) + getUploadNanos(costBytes, share);
             runAt(chunksSentAtNanos, () -> {
                 context.counters().add(Counters.Event.REPAIR_UPLOAD_BYTES, costBytes);
-                entry.responder().respond(new StorageAnswer.Copy(stored), TrafficClass.REPAIR);
-                completion.run();
+                sender.accept(stored);
             });
         });
     }

@@ -40,6 +40,7 @@ import org.zinder.zircon.core.placement.NodeSet;
 import org.zinder.zircon.core.placement.ReplicaPoll;
 import org.zinder.zircon.core.placement.ViewTracker;
 import org.zinder.zircon.core.repair.OperationRouter;
+import org.zinder.zircon.core.repair.Pusher;
 import org.zinder.zircon.core.repair.Repair;
 import org.zinder.zircon.core.repair.RepairContext;
 import org.zinder.zircon.core.repair.Uploader;
@@ -54,6 +55,7 @@ public final class Storage {
     private final ViewTracker views;
     private final Repair repair;
     private final Uploader uploader;
+    private final Pusher pusher;
     private final QueryHandler handler;
     private final NeighborClient client = this::request;
     private final InsertAdmission inserts;
@@ -75,6 +77,7 @@ public final class Storage {
         RepairContext context = new RepairContext(host, settings.repairPolicy(), views, client, router, counters);
         this.repair = new Repair(context, savedCustody, saveListener);
         this.uploader = new Uploader(context, repair::recordDamagedKeys);
+        this.pusher = new Pusher(context, uploader);
         this.handler = new QueryHandler(
                 host,
                 views,
@@ -87,6 +90,7 @@ public final class Storage {
 
     public void start() {
         repair.start();
+        pusher.scheduleSample();
     }
 
     /** Called after any change of the ring neighbors, the ring position, the settled flag or the size test. */
@@ -130,7 +134,7 @@ public final class Storage {
                 new FetchCoordinator(host.scheduler(), client, views, key, allowedColors, callback)
                         .start(repair.findListedHolders(key));
             }
-            case Operation.Insert(StampedChunk stampedChunk) -> insertChunk(stampedChunk, callback);
+            case Operation.Insert insert -> insertChunk(insert, callback);
             case Operation.CountReplicas count -> countReplicas(count, callback);
         }
     }
@@ -189,10 +193,10 @@ public final class Storage {
         space.refreshIfOutdated();
     }
 
-    private void insertChunk(StampedChunk received, Consumer<Answer> callback) {
-        StampedChunk stampedChunk = handler.combineProofs(received);
+    private void insertChunk(Operation.Insert insert, Consumer<Answer> callback) {
+        StampedChunk stampedChunk = handler.combineProofs(insert.stampedChunk());
         if (inserts.canAdmit(stampedChunk.getKey()) && handler.verifyStamp(stampedChunk)) {
-            inserts.insertChunk(stampedChunk, callback);
+            inserts.insertChunk(stampedChunk, insert.needsExtraCopy(), callback);
         } else {
             callback.accept(FetchResult.RETRY_LATER);
         }

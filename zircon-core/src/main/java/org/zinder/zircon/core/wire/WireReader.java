@@ -69,6 +69,11 @@ final class WireReader {
         return readIndex(2) == 1;
     }
 
+    /** Reads an optional last field, which is set only if it is present and 1. */
+    boolean readTrailingFlag() {
+        return buffer.hasRemaining() && readByte() == 1;
+    }
+
     <E> E readEnum(E[] values) {
         int index = readByte();
         if (index >= values.length) {

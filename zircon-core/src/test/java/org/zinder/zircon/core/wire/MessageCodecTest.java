@@ -165,6 +165,7 @@ class MessageCodecTest {
                 new TunnelMessage.Receipt(2),
                 new TunnelMessage.Submit(3, new Operation.Fetch(CHUNK.getKey()), new ColorSet(7)),
                 new TunnelMessage.Submit(4, new Operation.Insert(STAMPED), new ColorSet(1)),
+                new TunnelMessage.Submit(4, new Operation.Insert(STAMPED, true), new ColorSet(1)),
                 new TunnelMessage.Result(5, FetchResult.NOT_FOUND),
                 new TunnelMessage.Result(7, new FetchResult.Found(SIGNED_CHUNK)),
                 new TunnelMessage.Result(6, new FetchResult.Found(CHUNK)));

@@ -8,6 +8,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The single writer. Changes that arrive during one commit share the next, so a lone write waits for no timer and a slow
@@ -21,6 +23,7 @@ final class GroupCommitter {
     private final SerialExecutor executor;
     private final BlockingQueue<QueuedChange> queue = new LinkedBlockingQueue<>(MAX_QUEUED_CHANGES);
     private final AtomicBoolean scheduled = new AtomicBoolean();
+    private final AtomicReference<@Nullable Runnable> optionalWrite = new AtomicReference<>();
 
     interface Change {
         /** Returns what to run once the transaction is durable. */
@@ -42,6 +45,12 @@ final class GroupCommitter {
         }
     }
 
+    /** For an optional write, which must not block a second thread on a frozen disk. It replaces one that still waits. */
+    void runBetweenCommits(Runnable write) {
+        optionalWrite.set(write);
+        scheduleStep();
+    }
+
     /** Runs pending changes and the database's maintenance soon. */
     void scheduleStep() {
         if (scheduled.compareAndSet(false, true)) {
@@ -56,6 +65,9 @@ final class GroupCommitter {
         queue.drainTo(group, Database.MAX_CHANGES_PER_TRANSACTION);
         if (!group.isEmpty()) {
             commitGroup(group);
+        }
+        if (optionalWrite.getAndSet(null) instanceof Runnable write) {
+            write.run();
         }
         // A group can free slots or reveal corruption, so maintenance follows each.
         if (needsMaintenance || !group.isEmpty()) {

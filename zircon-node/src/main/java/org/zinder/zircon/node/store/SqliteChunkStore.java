@@ -20,6 +20,7 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.ScrubProgress;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /**
@@ -44,6 +45,8 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private final IndexReader scans;
     private final Database database;
     private final GroupCommitter committer;
+    private final ScrubProgressFile scrubProgressFile;
+    private final @Nullable ScrubProgress scrubProgressAtOpen;
     private final long lossCountAtOpen;
     private final SummaryCache summaryCache = new SummaryCache();
     private final BlockingQueue<ChunkKey> damagedKeys = new LinkedBlockingQueue<>(MAX_DAMAGED_KEY_COUNT);
@@ -71,6 +74,8 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
                 break;
             }
         }
+        this.scrubProgressFile = new ScrubProgressFile(directory);
+        this.scrubProgressAtOpen = scrubProgressFile.readProgress();
         this.lossCountAtOpen = database.getLossCount();
     }
 
@@ -201,6 +206,16 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     }
 
     @Override
+    public @Nullable ScrubProgress loadScrubProgress() {
+        return scrubProgressAtOpen;
+    }
+
+    @Override
+    public void saveScrubProgress(ScrubProgress progress) {
+        committer.runBetweenCommits(() -> scrubProgressFile.writeProgress(progress));
+    }
+
+    @Override
     public List<ChunkKey> pollDamagedKeys() {
         List<ChunkKey> keys = new ArrayList<>();
         damagedKeys.drainTo(keys);
@@ -240,6 +255,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     /** Waits for the running commit. Queued and later operations fail. */
     @Override
     public void close() throws IOException {
+        scrubProgressFile.close();
         database.close();
     }
 

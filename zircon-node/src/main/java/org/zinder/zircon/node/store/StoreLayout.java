@@ -17,6 +17,7 @@ final class StoreLayout {
     static final String INDEX_FILE_NAME = "index-v1.sqlite";
     static final String WAL_FILE_NAME = INDEX_FILE_NAME + "-wal";
     static final String COMMIT_FILE_NAME = "index-v1.commit";
+    static final String SCRUB_FILE_NAME = "chunks-v1.scrub";
     static final String LOSS_MARKER_NAME = "chunks-v1.lost";
 
     /** A record and its index entries, with B-tree pages half full. */

@@ -14,6 +14,7 @@ import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.ScrubProgress;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /**
@@ -42,6 +43,7 @@ public final class MemoryChunkStore implements ChunkStore {
     private long readCount;
     private boolean failingWrites;
     private boolean failingListings;
+    private @Nullable ScrubProgress scrubProgress;
 
     /** {@code costFunction} gives the bytes that each key represents, and is the same for all nodes. */
     public MemoryChunkStore(long capacityBytes, ToLongFunction<ChunkKey> costFunction) {
@@ -124,6 +126,11 @@ public final class MemoryChunkStore implements ChunkStore {
     /** Fault: a stored chunk becomes corrupt. The store lists it until a read detects that. */
     public void corruptSlot(ChunkKey key) {
         corruptKeys.add(key);
+    }
+
+    /** A real store counts only the faults since its opening. Call this while the node is down. */
+    public void resetFaultCount() {
+        faultCount = 0;
     }
 
     /** Fault: all chunks are lost. */
@@ -211,6 +218,16 @@ public final class MemoryChunkStore implements ChunkStore {
     @Override
     public long getFaultCount() {
         return faultCount;
+    }
+
+    @Override
+    public @Nullable ScrubProgress loadScrubProgress() {
+        return scrubProgress;
+    }
+
+    @Override
+    public void saveScrubProgress(ScrubProgress progress) {
+        scrubProgress = progress;
     }
 
     @Override

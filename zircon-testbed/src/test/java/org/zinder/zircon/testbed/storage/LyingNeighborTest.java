@@ -110,9 +110,6 @@ class LyingNeighborTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "repair waits for a node that advertises space and never pulls",
-            withExceptions = AssertionError.class)
     void keysAreRepairedAlthoughTheSelectedNodeNeverPulls() {
         try (Archive archive = new Archive(1, 20)) {
             archive.preloadChunks(50);
@@ -158,9 +155,6 @@ class LyingNeighborTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each round of an insert selects the same replica, whose copy the count then misses",
-            withExceptions = AssertionError.class)
     void insertSucceedsAlthoughAReplicaClaimsACopyAndThenDeniesIt() {
         try (Archive archive = new Archive(1, 20)) {
             installFalseAcknowledger(archive, _ -> false);
@@ -168,6 +162,7 @@ class LyingNeighborTest {
             for (int count = 0; count < 10; count++) {
                 assertThat(archive.insertChunk(archive.network.getNodes().getFirst()))
                         .isTrue();
+                assertThat(archive.listHolders(archive.keys.getLast())).hasSize(Archive.REPLICA_COUNT);
             }
         }
     }

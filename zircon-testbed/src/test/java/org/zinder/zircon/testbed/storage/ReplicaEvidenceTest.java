@@ -46,7 +46,9 @@ class ReplicaEvidenceTest {
             public void onReceive(Link link, Message message, Link.Listener protocol) {
                 if (!(message
                         instanceof
-                        Message.Request(int id, Query.Route(Operation.Insert(StampedChunk chunk), var _, var _)))) {
+                        Message.Request(
+                                int id,
+                                Query.Route(Operation.Insert(StampedChunk chunk, var _), var _, var _)))) {
                     protocol.onMessage(message);
                     return;
                 }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
@@ -18,9 +17,6 @@ class ScrubRestartTest {
 
     /** Each start reads one sample, so the restarts end when the node has made as many reads as it has chunks. */
     @Test
-    @ExpectedToFail(
-            value = "the scrub cursor is not saved, so the samples of different starts overlap",
-            withExceptions = AssertionError.class)
     void samplesOfConsecutiveStartsCoverTheStore() {
         try (Archive archive = new Archive(1, 20)) {
             archive.preloadChunks(600);

@@ -36,6 +36,23 @@ class ScrubTest {
         assertThat(archive.runUntilReplicated(Duration.ofMinutes(3))).isTrue();
     }
 
+    @Test
+    void fullPassContinuesAfterARestart() {
+        long halfPassReadCount = store.getReadCount() + store.getChunkCount() / 2;
+        store.corruptChunk(findStoredKey());
+        assertThat(archive.network.runUntil(() -> store.getReadCount() > halfPassReadCount, Duration.ofMinutes(31)))
+                .isTrue();
+        node.crash();
+        store.resetFaultCount();
+        long readCount = store.getReadCount();
+
+        node.start();
+        archive.network.runFor(Duration.ofMinutes(1));
+
+        assertThat(store.getReadCount() - readCount)
+                .isBetween(store.getChunkCount() / 3, store.getChunkCount() * 3 / 4);
+    }
+
     /** Rival editions of a name have one location. */
     @Test
     void fullPassReadsAllKeysOfALocation() {
