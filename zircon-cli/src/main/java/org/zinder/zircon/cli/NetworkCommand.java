@@ -238,6 +238,7 @@ final class NetworkCommand {
                     "The invite file of publisher %s is missing, so mint a new invite for it.%n",
                     (entry.id() + " " + entry.label()).strip());
         }
+        StandardStreams.requireCommittedOutput();
     }
 
     private void printSeedInvite(InetSocketAddress seed, Path inviteFile) {

@@ -1,5 +1,7 @@
 package org.zinder.zircon.cli;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.DisabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -109,6 +111,16 @@ class NodeCommandsTest {
                 .assertFailure(2, "--replicas must be 12, got " + replicaCount);
 
         assertThat(newAuthority).doesNotExist();
+    }
+
+    @Test
+    @DisabledOnOs(OS.WINDOWS)
+    void chunkStoreOnAnUnmountedDiskIsAFailureAndNoBadInput() throws IOException {
+        Path data = Files.createDirectory(directory.resolve("linked-store"));
+        Files.createSymbolicLink(data.resolve("chunks"), directory.resolve("unmounted/chunks"));
+
+        runCommand("node", "--invite", invite, "--data-dir", data, "--listen", "127.0.0.1:0")
+                .assertFailure(1, "the chunk store's disk is missing");
     }
 
     @Test

@@ -396,6 +396,18 @@ class TransferCommandsTest {
         assertFailure(1, "/dev/full: No space left", "get", link, "-o", "/dev/full");
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void revocationWhoseOutputFailedPrintsTheNewInvitesWhenRepeated() throws Exception {
+        runProcess("", "network", "init", "revoking", "--seed=127.0.0.1:1");
+        List<String> invites = runProcess("", "network", "invite", "revoking", "--role=publisher", "--count=2").getOutput().lines().toList();
+        String[] revocation = {"network", "revoke", "revoking", invites.getFirst()};
+
+        assertThat(runRedirected(">/dev/full", revocation).exitCode()).isOne();
+
+        assertThat(runProcess("", revocation).getOutput()).isEqualTo(invites.getLast());
+    }
+
     private Outcome runRedirected(String redirection, String... arguments) throws Exception {
         ProcessBuilder builder = createProcessBuilder(arguments);
         builder.command().addAll(0, List.of("sh", "-c", "exec \"$@\" " + redirection, "sh"));

@@ -1,5 +1,7 @@
 package org.zinder.zircon.node.config;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.Closeable;
@@ -27,9 +29,11 @@ final class DirectoryLock implements Closeable {
 
     private final Path file;
     private final LockableFile lockFile;
+    private final @Nullable Object directoryKey;
 
-    private DirectoryLock(Path file, LockableFile lockFile) {
+    private DirectoryLock(Path file, LockableFile lockFile, @Nullable Object directoryKey) {
         this.file = file;
+        this.directoryKey = directoryKey;
         this.lockFile = lockFile;
     }
 
@@ -38,6 +42,7 @@ final class DirectoryLock implements Closeable {
         Path file = directory.toRealPath().resolve(FILE_NAME);
         synchronized (heldFiles) {
             if (!heldFiles.contains(file)) {
+                Object directoryKey = LockableFile.readFileKey(directory);
                 LockableFile lockFile = LockableFile.open(file);
                 FileChannel channel = lockFile.getChannel();
                 if (channel.tryLock(OWNER_OFFSET, 1, lockFile.isReadOnly()) != null) {
@@ -46,7 +51,7 @@ final class DirectoryLock implements Closeable {
                     }
                     channel.lock(PROBE_OFFSET, 1, lockFile.isReadOnly());
                     heldFiles.add(file);
-                    return new DirectoryLock(file, lockFile);
+                    return new DirectoryLock(file, lockFile, directoryKey);
                 }
                 channel.close();
             }
@@ -86,6 +91,15 @@ final class DirectoryLock implements Closeable {
 
     void requireWritable() throws IOException {
         lockFile.requireWritable();
+    }
+
+    /** False once a mount, an unmount or a rename has put another directory at {@code path}. */
+    boolean isDirectoryAt(Path path) {
+        try {
+            return Objects.equals(directoryKey, LockableFile.readFileKey(path));
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     boolean needsReopen() {

@@ -105,7 +105,7 @@ public final class LockedDataDirectory implements Closeable {
             storeInvite();
         };
         if (SmallFiles.isPresent(layout.getInviteFile())) {
-            retrier.submitWrite(write, "Cannot save the options and the invite in " + layout.path() + " yet");
+            submitWrite(write, "Cannot save the options and the invite in " + layout.path() + " yet");
         } else {
             write.run();
         }
@@ -116,6 +116,13 @@ public final class LockedDataDirectory implements Closeable {
         return lock.needsReopen();
     }
 
+    /** Must precede each write, since a mount can put another node's files at the directory's path. */
+    public void requireAtPath() throws IOException {
+        if (!lock.isDirectoryAt(layout.path())) {
+            throw new IOException("data directory " + layout.path() + " has been unmounted or replaced");
+        }
+    }
+
     /** Repeats the write of {@code format-version}, if the file system has refused it so far. */
     public void upgradeFormatVersion() {
         versionFile.writeCurrentVersion();
@@ -124,7 +131,7 @@ public final class LockedDataDirectory implements Closeable {
     /** Makes {@link DataDirectory#findEndpoint} return the API at {@code address}. */
     public ApiEndpoint publishEndpoint(InetSocketAddress address) {
         ApiEndpoint endpoint = ApiEndpoint.create(address, apiToken);
-        retrier.submitWrite(
+        submitWrite(
                 () -> apiUrlFile.writeUrl(endpoint.url()),
                 "Local commands cannot find this node until " + layout.getApiUrlFile() + " can be written");
         return endpoint;
@@ -134,8 +141,17 @@ public final class LockedDataDirectory implements Closeable {
     public void close() throws IOException {
         try (lock) {
             retrier.close();
-            apiUrlFile.close();
+            if (lock.isDirectoryAt(layout.path())) {
+                apiUrlFile.close();
+            }
         }
+    }
+
+    private void submitWrite(WriteRetrier.Write write, String warning) {
+        retrier.submitWrite(() -> {
+            requireAtPath();
+            write.run();
+        }, warning);
     }
 
     /** A directory with other contents keeps its permissions; each of the node's files is private regardless. */
@@ -163,7 +179,7 @@ public final class LockedDataDirectory implements Closeable {
             return token;
         }
         String newToken = ApiEndpoint.generateToken();
-        retrier.submitWrite(
+        submitWrite(
                 () -> writeLine(file, newToken),
                 "Local commands cannot use this node until " + file + " can be written");
         return newToken;

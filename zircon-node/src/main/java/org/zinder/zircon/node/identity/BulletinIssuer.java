@@ -115,7 +115,12 @@ public final class BulletinIssuer {
             current.renewInvite(minted.getValue())
                     .withFormerSeeds(formerSeeds)
                     .write(seedInvites.getPendingFile(minted.getKey()));
-            changeNames.add(minted.getValue().getMember().id().toString());
+        }
+        // A copied or restored file can name another invite than the one with which the seed runs.
+        for (Seed seed : signed.content().seeds()) {
+            if (seed.identity() instanceof Seed.Identity identity && !content.seeds().contains(seed)) {
+                changeNames.add(identity.id().toString());
+            }
         }
         String stampKeyName = "stamp key " + content.stampKeySalt();
         if (!content.stampKeys().equals(previous.getBulletin().stampKeys())) {

@@ -82,6 +82,7 @@ record NodeFiles(
             if (sharedColor != null) {
                 sharedColor.recordState(state);
             }
+            directory.requireAtPath();
             directory.upgradeFormatVersion();
             FileStateStore.writeState(stateFile, state);
         };

@@ -212,7 +212,11 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
 
     @Override
     public void saveScrubProgress(ScrubProgress progress) {
-        committer.runBetweenCommits(() -> scrubProgressFile.writeProgress(progress));
+        committer.runBetweenCommits(() -> {
+ if (slots.isAtPath()) {
+ scrubProgressFile.writeProgress(progress);
+}
+});
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.store;
 
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -32,7 +33,12 @@ final class StoreLayout {
     private StoreLayout() {}
 
     static void prepareDirectory(Path directory) throws IOException {
-        PrivateFiles.createDirectories(directory);
+        try {
+            PrivateFiles.createDirectories(directory);
+        } catch (NoSuchFileException e) {
+            // A missing file counts as bad input, after which a service is not restarted. But a disk may be mounted late.
+            throw new IOException("the chunk store's disk is missing: " + e.getMessage(), e);
+        }
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "chunks-v*.dat")) {
             for (Path file : files) {
                 if (!file.endsWith(SLOT_FILE_NAME)) {

@@ -64,6 +64,18 @@ class BulletinIssuerTest {
     }
 
     @Test
+    void restoredInviteThatReplacesARevokedSeedIsReported() throws IOException {
+        Path seedFile = new SeedInvites(Authority.load(directory), directory).getFile(FIRST_SEED);
+        Invite backup = Invite.read(seedFile);
+        Path laterFile = registry.createInvites(Role.VOLUNTEER, 1, "", null).getFirst();
+        Invite.read(laterFile).write(seedFile);
+        issueBulletin(Changes.ofRevocations(List.of()));
+        backup.write(seedFile);
+
+        assertThat(revokeInvite(laterFile).seedInvites()).containsEntry(FIRST_SEED, seedFile);
+    }
+
+    @Test
     void nextBulletinCompletesAnInterruptedRenewal() throws IOException {
         Path file = registry.createInvites(Role.PUBLISHER, 1, "", null).getFirst();
         Invite outdated = Invite.read(file);
