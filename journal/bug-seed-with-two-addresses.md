@@ -1,4 +1,4 @@
-# A seed with two addresses can be unreachable (open)
+# A seed with two addresses could be unreachable
 
 **Found by** [the check of the promises](promise-check.md).
 
@@ -6,6 +6,11 @@
 to the address that others dial. `--listen` with that address avoids it.
 
 **Cause.** A wildcard socket replies from the address that the kernel prefers, and Netty cannot set a datagram's source address.
-A fix needs one socket per address, and was not attempted.
 
-**Test.** `QuicTransportTest.wildcardSocketAcceptsALinkAtASecondAddress` is expected to fail.
+**Fix.** A node that may be a seed, and cannot tell which of its addresses is dialed, binds a further socket to each. A connection keeps the
+socket that accepted it. An address that the host gains later needs a restart.
+
+**Cost.** One descriptor for each address.
+
+**Tests.** `LinuxNatTest.seedRepliesFromItsSecondaryAddress`, and `QuicTransportTest.wildcardSocketAcceptsALinkAtASecondAddress`. The latter now
+names its second address, since no interface lists 127.0.0.2.

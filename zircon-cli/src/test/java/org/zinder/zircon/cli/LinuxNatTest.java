@@ -1,5 +1,7 @@
 package org.zinder.zircon.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.zinder.zircon.cli.HomeNetworks.PUBLIC_IPV4;
@@ -85,9 +87,11 @@ class LinuxNatTest {
         }
     }
 
-    @Test
+    /** A hosts file often maps the seed's own name to a loopback address. */
+    @ParameterizedTest
+    @ValueSource(strings = {"198.51.100.2", "localhost"})
     @Timeout(600)
-    void seedRepliesFromItsSecondaryAddress() throws Exception {
+    void seedRepliesFromItsSecondaryAddress(String hostAtSeed) throws Exception {
         assumeTrue(HomeNetworks.isSupported(), "this test needs root, iproute2, nftables and curl");
         String seedHost = "198.51.100.2";
         authority = Authority.create(
@@ -97,7 +101,7 @@ class LinuxNatTest {
             networks.addPublicNetwork();
             networks.runScript("public", "ip address add $1/24 dev wan", seedHost);
             networks.addHome(FIRST_PUNCHED, "");
-            startNode(PUBLIC_SEED, seedHost, "--listen=0.0.0.0:7000");
+            startNode(PUBLIC_SEED, hostAtSeed, "--listen=0.0.0.0:7000");
             startNode(FIRST_PUNCHED, seedHost, "--port-mapping=off");
             waitForStatus(FIRST_PUNCHED, status -> status.links().total() > 0);
         }

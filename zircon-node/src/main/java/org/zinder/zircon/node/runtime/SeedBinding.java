@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.runtime;
 
+import java.net.UnknownHostException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,29 +27,40 @@ final class SeedBinding {
 
     private SeedBinding() {}
 
-    /** The first seed that is one of this host's several addresses of a family, or else {@code configured}. */
+    /** The first seed that is exactly one of this host's several addresses of a family, or else {@code configured}. */
     static InetSocketAddress selectListenAddress(InetSocketAddress configured, Invite invite) {
-        boolean isWildcard =
-                !configured.isUnresolved() && configured.getAddress().isAnyLocalAddress();
-        List<InetAddress> candidates =
-                isWildcard && invite.getMember().role() != Role.READER ? listCandidates() : List.of();
+        List<InetAddress> candidates = listCandidates(configured, invite);
         if (candidates.isEmpty()) {
             return configured;
         }
-        List<CompletableFuture<InetSocketAddress>> lookups = invite.getSeeds().stream()
+        List<CompletableFuture<List<InetAddress>>> lookups = invite.getSeeds().stream()
                 .filter(seed -> seed.getPort() == configured.getPort())
                 .map(SeedBinding::startLookup)
                 .toList();
         return lookups.stream()
-                .map(CompletableFuture::join)
-                .filter(seed -> !seed.isUnresolved() && candidates.contains(seed.getAddress()))
-                .filter(seed -> canBind(seed.getAddress()))
+                .map(lookup -> lookup.join().stream().filter(candidates::contains).filter(SeedBinding::canBind).distinct().toList())
+                .filter(addresses -> !addresses.isEmpty())
                 .findFirst()
+                .filter(addresses -> addresses.size() == 1)
+                .map(addresses -> new InetSocketAddress(addresses.getFirst(), configured.getPort()))
                 .orElse(configured);
     }
 
-    /** The routable addresses of each family of which this host has more than one. */
-    private static List<InetAddress> listCandidates() {
+    /**
+     * The addresses that need a socket of their own, because the node may be a seed that does not know which is dialed.
+     * A seed's own invite identifies no seed.
+     */
+    static List<InetAddress> listSecondaryAddresses(InetSocketAddress listenAddress, Invite invite) {
+        boolean mayBeSeed = invite.getSeedsWithIdentities().stream()
+                .anyMatch(seed -> seed.identity() == null || seed.identity().id().equals(invite.getMember().id()));
+        return mayBeSeed ? listCandidates(listenAddress, invite) : List.of();
+    }
+
+    /** For a wildcard {@code listenAddress}, the routable addresses of each family of which this host has more than one. */
+    private static List<InetAddress> listCandidates(InetSocketAddress listenAddress, Invite invite) {
+        if (listenAddress.isUnresolved() || !listenAddress.getAddress().isAnyLocalAddress() || invite.getMember().role() == Role.READER) {
+            return List.of();
+        }
         try {
             List<InetAddress> addresses = NetworkInterface.networkInterfaces()
                     .flatMap(NetworkInterface::inetAddresses)
@@ -65,11 +77,19 @@ final class SeedBinding {
         }
     }
 
-    private static CompletableFuture<InetSocketAddress> startLookup(InetSocketAddress seed) {
+    private static CompletableFuture<List<InetAddress>> startLookup(InetSocketAddress seed) {
         return CompletableFuture.supplyAsync(
-                        () -> new InetSocketAddress(seed.getHostString(), seed.getPort()),
+                        () -> resolveHost(seed.getHostString()),
                         Thread.ofPlatform().daemon().name("zircon-resolver")::start)
-                .completeOnTimeout(seed, LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                .completeOnTimeout(List.of(), LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static List<InetAddress> resolveHost(String host) {
+        try {
+            return List.of(InetAddress.getAllByName(host));
+        } catch (UnknownHostException e) {
+            return List.of();
+        }
     }
 
     /** An IPv6 address is listed while it is still tentative. */

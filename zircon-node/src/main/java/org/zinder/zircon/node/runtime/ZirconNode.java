@@ -289,6 +289,7 @@ public final class ZirconNode implements AutoCloseable {
             options = options.withUploadLimit(config.uploadBytesPerSecond());
         }
         InetSocketAddress address = SeedBinding.selectListenAddress(config.listenAddress(), invite);
+        options = options.withSecondaryAddresses(SeedBinding.listSecondaryAddresses(address, invite));
         try {
             return QuicTransport.bind(loop.getEventLoop(), address, invite.getCredentials(), options);
         } catch (BindException exception) {

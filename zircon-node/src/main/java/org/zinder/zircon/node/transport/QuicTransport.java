@@ -58,7 +58,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private final SocketConnector connector;
     private long sweepCount;
 
-    private QuicTransport(Channel socket, Credentials credentials, TransportOptions options) {
+    private QuicTransport(Channel socket, List<Channel> secondarySockets, Credentials credentials, TransportOptions options) {
         this.socket = socket;
         this.localAddress = (InetSocketAddress) socket.localAddress();
         this.eventLoop = socket.eventLoop();
@@ -66,6 +66,9 @@ public final class QuicTransport implements Transport, AutoCloseable {
         this.admission =
                 new Admission(credentials.getAdmissionSecret(), Addressee.listMatching(credentials.getMember()));
         ChannelPipeline pipeline = socket.pipeline();
+        if (!secondarySockets.isEmpty()) {
+            pipeline.addLast(new SecondarySockets(secondarySockets, connections));
+        }
         options.datagramHandlers().forEach(pipeline::addLast);
         pipeline.addLast(new ChannelInboundHandlerAdapter());
         OptionalLong limit = options.uploadLimitBytesPerSecond();
@@ -105,10 +108,12 @@ public final class QuicTransport implements Transport, AutoCloseable {
             throws IOException {
         QuicLibrary.requireLoaded();
         Channel socket = UdpSockets.bind(eventLoop, listenAddress);
+        List<Channel> secondarySockets = SecondarySockets.bindAll(socket, options.secondaryAddresses());
         Future<QuicTransport> transport = eventLoop
-                .submit(() -> new QuicTransport(socket, credentials, options).start())
+                .submit(() -> new QuicTransport(socket, secondarySockets, credentials, options).start())
                 .awaitUninterruptibly();
         if (!transport.isSuccess()) {
+            secondarySockets.forEach(secondary -> secondary.close().awaitUninterruptibly());
             socket.close().awaitUninterruptibly();
             throw new IOException("cannot set up QUIC: " + transport.cause(), transport.cause());
         }

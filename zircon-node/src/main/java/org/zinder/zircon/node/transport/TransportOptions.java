@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.transport;
 
+import java.net.InetAddress;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.time.Duration;
@@ -13,14 +14,15 @@ import java.util.OptionalLong;
  * @param datagramHandlers handlers of {@link DatagramPacket}s between the transport and the socket, the one nearest to
  *     the socket first
  * @param maxConnectionAge a dialed link moves to a new connection after between half and all of this time
+ * @param secondaryAddresses addresses of this host at which a wildcard socket must also accept links
  */
 public record TransportOptions(
-        OptionalLong uploadLimitBytesPerSecond, List<ChannelHandler> datagramHandlers, Duration maxConnectionAge) {
+        OptionalLong uploadLimitBytesPerSecond, List<ChannelHandler> datagramHandlers, Duration maxConnectionAge, List<InetAddress> secondaryAddresses) {
     /** Below this rate, handshakes and keepalives alone would fill the uplink. */
     public static final long MIN_UPLOAD_LIMIT_BYTES_PER_SECOND = 10_000;
 
     public static final TransportOptions DEFAULTS =
-            new TransportOptions(OptionalLong.empty(), List.of(), Duration.ofHours(1));
+            new TransportOptions(OptionalLong.empty(), List.of(), Duration.ofHours(1), List.of());
 
     public TransportOptions {
         if (uploadLimitBytesPerSecond.orElse(Long.MAX_VALUE) < MIN_UPLOAD_LIMIT_BYTES_PER_SECOND) {
@@ -28,17 +30,22 @@ public record TransportOptions(
                     + " B/s, but is " + uploadLimitBytesPerSecond.getAsLong() + " B/s");
         }
         datagramHandlers = List.copyOf(datagramHandlers);
+        secondaryAddresses = List.copyOf(secondaryAddresses);
     }
 
     public TransportOptions withUploadLimit(long bytesPerSecond) {
-        return new TransportOptions(OptionalLong.of(bytesPerSecond), datagramHandlers, maxConnectionAge);
+        return new TransportOptions(OptionalLong.of(bytesPerSecond), datagramHandlers, maxConnectionAge, secondaryAddresses);
     }
 
     public TransportOptions withDatagramHandlers(List<ChannelHandler> handlers) {
-        return new TransportOptions(uploadLimitBytesPerSecond, handlers, maxConnectionAge);
+        return new TransportOptions(uploadLimitBytesPerSecond, handlers, maxConnectionAge, secondaryAddresses);
+    }
+
+    public TransportOptions withSecondaryAddresses(List<InetAddress> addresses) {
+        return new TransportOptions(uploadLimitBytesPerSecond, datagramHandlers, maxConnectionAge, addresses);
     }
 
     TransportOptions withMaxConnectionAge(Duration age) {
-        return new TransportOptions(uploadLimitBytesPerSecond, datagramHandlers, age);
+        return new TransportOptions(uploadLimitBytesPerSecond, datagramHandlers, age, secondaryAddresses);
     }
 }

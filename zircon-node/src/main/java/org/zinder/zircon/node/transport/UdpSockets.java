@@ -28,10 +28,16 @@ final class UdpSockets {
 
     /** The socket reads nothing until its auto-read option is set. */
     static Channel bind(EventLoop eventLoop, InetSocketAddress address) throws IOException {
+        return bind(eventLoop, address, false);
+    }
+
+    /** With {@code reusesAddress}, the port may be that of another socket with {@code SO_REUSEADDR}. */
+    static Channel bind(EventLoop eventLoop, InetSocketAddress address, boolean reusesAddress) throws IOException {
         ChannelFuture binding = new Bootstrap()
                 .group(eventLoop)
                 .channel(EventLoops.getDatagramChannelType(eventLoop))
                 .option(ChannelOption.AUTO_READ, false)
+.option(ChannelOption.SO_REUSEADDR, reusesAddress)
                 .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
                 .option(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, ReusedReadBuffer.FOR_SOCKETS)

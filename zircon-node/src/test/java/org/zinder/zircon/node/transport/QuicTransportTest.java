@@ -1,5 +1,6 @@
 package org.zinder.zircon.node.transport;
 
+import java.net.DatagramSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -77,15 +78,23 @@ class QuicTransportTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    @ExpectedToFail(
-            value = "a wildcard socket replies from the host's preferred address",
-            withExceptions = AssertionError.class)
     void wildcardSocketAcceptsALinkAtASecondAddress() throws Exception {
-        Node acceptor = network.startNode(new InetSocketAddress(0), TransportOptions.DEFAULTS);
+        InetAddress secondAddress = InetAddress.ofLiteral("127.0.0.2");
+        Node acceptor = network.startNode(new InetSocketAddress(0), TransportOptions.DEFAULTS.withSecondaryAddresses(List.of(secondAddress)));
         int port = acceptor.transport().getLocalAddress().getPort();
+        Node dialer = network.startNode();
 
-        assertThat(network.dial(network.startNode(), new InetSocketAddress("127.0.0.2", port)))
-                .isPresent();
+        for (String host : List.of("127.0.0.2", "127.0.0.1")) {
+            InetSocketAddress address = new InetSocketAddress(host, port);
+            assertThat(network.dial(dialer, address)).isPresent();
+            try (DatagramSocket otherSocket = new DatagramSocket(null)) {
+                otherSocket.setReuseAddress(true);
+                assertThatThrownBy(() -> otherSocket.bind(address)).isInstanceOf(BindException.class);
+            }
+        }
+
+        acceptor.transport().close();
+        new DatagramSocket(port, secondAddress).close();
     }
 
     @Test
