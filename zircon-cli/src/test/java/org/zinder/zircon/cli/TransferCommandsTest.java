@@ -400,7 +400,10 @@ class TransferCommandsTest {
     @EnabledOnOs(OS.LINUX)
     void revocationWhoseOutputFailedPrintsTheNewInvitesWhenRepeated() throws Exception {
         runProcess("", "network", "init", "revoking", "--seed=127.0.0.1:1");
-        List<String> invites = runProcess("", "network", "invite", "revoking", "--role=publisher", "--count=2").getOutput().lines().toList();
+        List<String> invites = runProcess("", "network", "invite", "revoking", "--role=publisher", "--count=2")
+                .getOutput()
+                .lines()
+                .toList();
         String[] revocation = {"network", "revoke", "revoking", invites.getFirst()};
 
         assertThat(runRedirected(">/dev/full", revocation).exitCode()).isOne();

@@ -1,7 +1,5 @@
 package org.zinder.zircon.node.config;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.Closeable;
@@ -9,7 +7,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.LockableFile;

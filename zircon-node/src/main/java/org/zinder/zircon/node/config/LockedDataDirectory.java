@@ -148,10 +148,12 @@ public final class LockedDataDirectory implements Closeable {
     }
 
     private void submitWrite(WriteRetrier.Write write, String warning) {
-        retrier.submitWrite(() -> {
-            requireAtPath();
-            write.run();
-        }, warning);
+        retrier.submitWrite(
+                () -> {
+                    requireAtPath();
+                    write.run();
+                },
+                warning);
     }
 
     /** A directory with other contents keeps its permissions; each of the node's files is private regardless. */

@@ -118,7 +118,8 @@ public final class BulletinIssuer {
         }
         // A copied or restored file can name another invite than the one with which the seed runs.
         for (Seed seed : signed.content().seeds()) {
-            if (seed.identity() instanceof Seed.Identity identity && !content.seeds().contains(seed)) {
+            if (seed.identity() instanceof Seed.Identity identity
+                    && !content.seeds().contains(seed)) {
                 changeNames.add(identity.id().toString());
             }
         }

@@ -1,11 +1,11 @@
 package org.zinder.zircon.node.runtime;
 
-import java.net.UnknownHostException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +38,11 @@ final class SeedBinding {
                 .map(SeedBinding::startLookup)
                 .toList();
         return lookups.stream()
-                .map(lookup -> lookup.join().stream().filter(candidates::contains).filter(SeedBinding::canBind).distinct().toList())
+                .map(lookup -> lookup.join().stream()
+                        .filter(candidates::contains)
+                        .filter(SeedBinding::canBind)
+                        .distinct()
+                        .toList())
                 .filter(addresses -> !addresses.isEmpty())
                 .findFirst()
                 .filter(addresses -> addresses.size() == 1)
@@ -52,13 +56,16 @@ final class SeedBinding {
      */
     static List<InetAddress> listSecondaryAddresses(InetSocketAddress listenAddress, Invite invite) {
         boolean mayBeSeed = invite.getSeedsWithIdentities().stream()
-                .anyMatch(seed -> seed.identity() == null || seed.identity().id().equals(invite.getMember().id()));
+                .anyMatch(seed -> seed.identity() == null
+                        || seed.identity().id().equals(invite.getMember().id()));
         return mayBeSeed ? listCandidates(listenAddress, invite) : List.of();
     }
 
     /** For a wildcard {@code listenAddress}, the routable addresses of each family of which this host has more than one. */
     private static List<InetAddress> listCandidates(InetSocketAddress listenAddress, Invite invite) {
-        if (listenAddress.isUnresolved() || !listenAddress.getAddress().isAnyLocalAddress() || invite.getMember().role() == Role.READER) {
+        if (listenAddress.isUnresolved()
+                || !listenAddress.getAddress().isAnyLocalAddress()
+                || invite.getMember().role() == Role.READER) {
             return List.of();
         }
         try {

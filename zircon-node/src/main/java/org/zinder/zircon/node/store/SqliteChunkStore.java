@@ -213,10 +213,10 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     @Override
     public void saveScrubProgress(ScrubProgress progress) {
         committer.runBetweenCommits(() -> {
- if (slots.isAtPath()) {
- scrubProgressFile.writeProgress(progress);
-}
-});
+            if (slots.isAtPath()) {
+                scrubProgressFile.writeProgress(progress);
+            }
+        });
     }
 
     @Override

@@ -1,9 +1,9 @@
 package org.zinder.zircon.node.store;
 
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
@@ -36,7 +36,8 @@ final class StoreLayout {
         try {
             PrivateFiles.createDirectories(directory);
         } catch (NoSuchFileException e) {
-            // A missing file counts as bad input, after which a service is not restarted. But a disk may be mounted late.
+            // A missing file counts as bad input, after which a service is not restarted. But a disk may be mounted
+            // late.
             throw new IOException("the chunk store's disk is missing: " + e.getMessage(), e);
         }
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "chunks-v*.dat")) {

@@ -58,7 +58,8 @@ public final class QuicTransport implements Transport, AutoCloseable {
     private final SocketConnector connector;
     private long sweepCount;
 
-    private QuicTransport(Channel socket, List<Channel> secondarySockets, Credentials credentials, TransportOptions options) {
+    private QuicTransport(
+            Channel socket, List<Channel> secondarySockets, Credentials credentials, TransportOptions options) {
         this.socket = socket;
         this.localAddress = (InetSocketAddress) socket.localAddress();
         this.eventLoop = socket.eventLoop();

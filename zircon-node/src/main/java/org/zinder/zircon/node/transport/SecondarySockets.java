@@ -40,7 +40,8 @@ final class SecondarySockets extends ChannelOutboundHandlerAdapter {
         for (InetAddress address : addresses) {
             wildcardSocket.config().setOption(ChannelOption.SO_REUSEADDR, true);
             try {
-                Channel socket = UdpSockets.bind(wildcardSocket.eventLoop(), new InetSocketAddress(address, port), true);
+                Channel socket =
+                        UdpSockets.bind(wildcardSocket.eventLoop(), new InetSocketAddress(address, port), true);
                 socket.config().setOption(ChannelOption.SO_REUSEADDR, false);
                 sockets.add(socket);
             } catch (IOException e) {

@@ -1,8 +1,8 @@
 package org.zinder.zircon.node.transport;
 
-import java.net.InetAddress;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.DatagramPacket;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,7 +17,10 @@ import java.util.OptionalLong;
  * @param secondaryAddresses addresses of this host at which a wildcard socket must also accept links
  */
 public record TransportOptions(
-        OptionalLong uploadLimitBytesPerSecond, List<ChannelHandler> datagramHandlers, Duration maxConnectionAge, List<InetAddress> secondaryAddresses) {
+        OptionalLong uploadLimitBytesPerSecond,
+        List<ChannelHandler> datagramHandlers,
+        Duration maxConnectionAge,
+        List<InetAddress> secondaryAddresses) {
     /** Below this rate, handshakes and keepalives alone would fill the uplink. */
     public static final long MIN_UPLOAD_LIMIT_BYTES_PER_SECOND = 10_000;
 
@@ -34,7 +37,8 @@ public record TransportOptions(
     }
 
     public TransportOptions withUploadLimit(long bytesPerSecond) {
-        return new TransportOptions(OptionalLong.of(bytesPerSecond), datagramHandlers, maxConnectionAge, secondaryAddresses);
+        return new TransportOptions(
+                OptionalLong.of(bytesPerSecond), datagramHandlers, maxConnectionAge, secondaryAddresses);
     }
 
     public TransportOptions withDatagramHandlers(List<ChannelHandler> handlers) {

@@ -37,7 +37,7 @@ final class UdpSockets {
                 .group(eventLoop)
                 .channel(EventLoops.getDatagramChannelType(eventLoop))
                 .option(ChannelOption.AUTO_READ, false)
-.option(ChannelOption.SO_REUSEADDR, reusesAddress)
+                .option(ChannelOption.SO_REUSEADDR, reusesAddress)
                 .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
                 .option(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, ReusedReadBuffer.FOR_SOCKETS)

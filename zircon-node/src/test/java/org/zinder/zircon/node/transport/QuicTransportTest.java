@@ -1,6 +1,5 @@
 package org.zinder.zircon.node.transport;
 
-import java.net.DatagramSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -11,6 +10,7 @@ import static org.zinder.zircon.node.transport.TestNetwork.take;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.egress.FlowIds;
 import org.zinder.zircon.core.egress.Priority;
 import org.zinder.zircon.core.egress.QueueLimits;
@@ -80,7 +79,8 @@ class QuicTransportTest {
     @EnabledOnOs(OS.LINUX)
     void wildcardSocketAcceptsALinkAtASecondAddress() throws Exception {
         InetAddress secondAddress = InetAddress.ofLiteral("127.0.0.2");
-        Node acceptor = network.startNode(new InetSocketAddress(0), TransportOptions.DEFAULTS.withSecondaryAddresses(List.of(secondAddress)));
+        Node acceptor = network.startNode(
+                new InetSocketAddress(0), TransportOptions.DEFAULTS.withSecondaryAddresses(List.of(secondAddress)));
         int port = acceptor.transport().getLocalAddress().getPort();
         Node dialer = network.startNode();
 
