@@ -108,16 +108,17 @@ final class InsertCoordinator {
     }
 
     private NodeSet selectRecipients() {
-        return placement.selectInsertRecipients(getExpectedHolders(), asked);
-    }
-
-    private NodeSet getExpectedHolders() {
-        return confirmed.with(pending.without(lagging));
-        NodeSet expectedHolders = confirmed.with(pending.without(lagging));
+        NodeSet expectedHolders = getExpectedHolders();
         NodeSet recipients = placement.selectInsertRecipients(expectedHolders, asked);
         return needsExtraCopy && recipients.isEmpty() && view.isSufficient(expectedHolders)
                 ? placement.selectExtraRecipient(expectedHolders, asked, view::isSufficient)
                 : recipients;
+    }
+
+    private NodeSet getExpectedHolders() {
+        return confirmed.with(pending.without(lagging));
+    }
+
     private boolean isExtraCopyExpected() {
         return needsExtraCopy
                 && !pending.without(lagging).with(selectRecipients()).isEmpty();

@@ -158,17 +158,23 @@ class LostChunkStoreTest {
     }
 
     /** The renames have the effect of mounting a disk over the data directory. */
+    @Test
     void nodeWritesNothingToADirectoryThatHasReplacedItsOwn() throws IOException {
         DataDirectory disk =
                 new DataDirectory(Files.move(layout.path(), layout.path().resolveSibling("disk")));
         String savedState = Files.readString(disk.getStateFile());
         Files.writeString(disk.path().resolve("api-url"), "http://127.0.0.1:1\n");
+
         try (ZirconNode node = ZirconNode.start(loader.load(disk.getInviteFile()), loader)) {
             Files.move(layout.path(), layout.path().resolveSibling("mount-point"));
             Files.move(disk.path(), layout.path());
             assertThat(node.needsRestart()).isTrue();
+        }
+
         assertThat(layout.getStateFile()).hasContent(savedState);
         assertThat(layout.path().resolve("api-url")).exists();
+    }
+
     private void saveCustody() throws IOException {
         SavedState state = FileStateStore.readState(layout.getStateFile());
         FileStateStore.writeState(
