@@ -48,13 +48,17 @@ record FetchTrace(Origin origin, int hopCount) {
                         new Operation.CountReplicas(
                                 copier.apply(count.key()), count.polledColors(), count.committedOnly()),
                         colors);
-            case TunnelMessage.Submit(int requestId, Operation.Insert(StampedChunk stamped), ColorSet colors) -> {
+            case TunnelMessage.Submit(
+                    int requestId,
+                    Operation.Insert(StampedChunk stamped, boolean needsExtraCopy),
+                    ColorSet colors) -> {
                 Chunk copy = stamped.chunk() instanceof SimulatedChunk
                         ? new SimulatedChunk(copier.apply(stamped.getKey()))
                         : Chunk.of(stamped.chunk().getBytes());
                 yield new TunnelMessage.Submit(
                         requestId,
-                        new Operation.Insert(new StampedChunk(copy, stamped.stamp(), stamped.possessionProofs())),
+                        new Operation.Insert(
+                                new StampedChunk(copy, stamped.stamp(), stamped.possessionProofs()), needsExtraCopy),
                         colors);
             }
             case TunnelMessage.FetchBatch(int requestId, List<KeyPath> paths, ColorSet colors) ->
