@@ -21,4 +21,9 @@ public record QuorumNotice(RosterPhase phase, int epoch, int level, int sponsorD
     public boolean hasHistory() {
         return phase == RosterPhase.JOINING || phase == RosterPhase.ESTABLISHED;
     }
+
+    /** Whether the sender has a history, or is a founder that already stores chunks. */
+    public boolean provesExistingNetwork() {
+        return hasHistory() || level > 0;
+    }
 }

@@ -189,7 +189,7 @@ public final class NamePublisher {
                 NameRecord record = new NameRecord(edition, rank);
                 ClaimId claim = new ClaimId(edition.number(), version);
                 if (version == SignedChunk.NO_VERSION || claim.equals(observedClaim)) {
-                    requireNoEdition(edition.number(), () -> saveClaim(record));
+                    requireHighestRank(() -> requireNoEdition(edition.number(), () -> saveClaim(record)));
                 } else {
                     // A claim that is new since the last attempt probably belongs to a publisher that is still running.
                     observedClaim = claim;
@@ -210,10 +210,29 @@ public final class NamePublisher {
                         if (receiptVersion == SignedChunk.NO_VERSION && nextVersion == SignedChunk.NO_VERSION) {
                             next.run();
                         } else {
-                            resolvePrevious(hasChanged -> callback.accept(
-                                    hasChanged ? Failure.CONTENDED : Failure.LATER_EDITION_UNREACHABLE));
+                            reportMissedEdition();
                         }
                     }));
+        }
+
+        /** The resolve may have found a failed edition, and missed the saved one of the same number. */
+        private void requireHighestRank(Runnable next) {
+            if (!(previous instanceof NameRecord base)) {
+                next.run();
+                return;
+            }
+            fetchVersion(Kind.RECEIPTS, base.getNumber(), version -> {
+                if (version <= Kind.RECEIPTS.getVersion(base)) {
+                    next.run();
+                } else {
+                    reportMissedEdition();
+                }
+            });
+        }
+
+        private void reportMissedEdition() {
+            resolvePrevious(
+                    hasChanged -> callback.accept(hasChanged ? Failure.CONTENDED : Failure.LATER_EDITION_UNREACHABLE));
         }
 
         /**

@@ -34,6 +34,7 @@ final class Custody {
     private final RepairContext context;
     private final MissingKeys missingKeys = new MissingKeys();
     private final ReportedKeys reportedKeys = new ReportedKeys();
+    private final RivalKeys rivalKeys = new RivalKeys();
     private final ForgottenKeys forgottenKeys;
     private final ViewHistory viewHistory;
 
@@ -77,6 +78,10 @@ final class Custody {
         this.forgottenKeys = new ForgottenKeys(groups, saved.storeIds().idsByHolderLocation());
     }
 
+    RivalKeys getRivalKeys() {
+        return rivalKeys;
+    }
+
     ForgottenKeys getForgottenKeys() {
         return forgottenKeys;
     }
@@ -105,8 +110,9 @@ final class Custody {
         LocationList missing = LocationList.truncate(
                 LongStream.concat(missingKeys.streamLocations(heldArcs), missingKeys.streamDamagedLocations(heldArcs)),
                 MAX_SAVED_LOCATION_COUNT);
-        List<HolderGroup> groups = Stream.concat(
-                        forgottenKeys.listGroups().stream(), listedKeys.listHolderGroups().stream())
+        List<HolderGroup> groups = Stream.of(
+                        rivalKeys.listHolderGroups(), forgottenKeys.listGroups(), listedKeys.listHolderGroups())
+                .flatMap(List::stream)
                 .filter(group -> heldArcs.overlaps(group.arc()))
                 .distinct()
                 .toList();
@@ -153,6 +159,7 @@ final class Custody {
             presentSinceFounding = context.views().isIntact();
             missingKeys.retainArcs(ArcSet.EMPTY);
             forgottenKeys.retainArcs(ArcSet.EMPTY);
+            rivalKeys.retainArcs(ArcSet.EMPTY);
             reportedKeys.pollCorroboratedLocations(ArcSet.WHOLE_RING);
             viewHistory.removeAllViews();
         }
@@ -223,6 +230,7 @@ final class Custody {
     /** Forgets the missing keys outside {@link #heldArcs}, and gives up the arcs of those that exceed the limit. */
     void trimMissingKeys() {
         missingKeys.retainArcs(heldArcs);
+        rivalKeys.retainArcs(heldArcs);
         forgottenKeys.retainArcs(heldArcs.without(getCurrentArcs()));
         removeArcs(missingKeys.pollDroppedArcs());
     }
@@ -235,10 +243,12 @@ final class Custody {
                 arcs, holders -> !ForgottenKeys.isSeen(holders, holders.size(), comparedLocations));
         LocationList list = LocationList.truncate(
                 LongStream.concat(missingKeys.streamLocations(arcs), unseen), StorageAnswer.Custody.MAX_LOCATION_COUNT);
-        ArcSet unknownArcs = list.omittedArcs().union(findUnseenArcs(comparedLocations));
+        ArcSet omittedArcs = list.omittedArcs()
+                .union(rivalKeys.findUnseenArcs(comparedLocations).intersect(arcs));
+        ArcSet unknownArcs = omittedArcs.union(findUnseenArcs(comparedLocations));
         return new StorageAnswer.Custody(
                 listFirstArcs(getCurrentArcs()
-                        .without(list.omittedArcs())
+                        .without(omittedArcs)
                         .without(viewHistory
                                 .findExposedOrphanedArcs(comparedLocations)
                                 .intersect(arcs))),

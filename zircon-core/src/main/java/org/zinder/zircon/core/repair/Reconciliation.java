@@ -13,6 +13,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.message.StorageAnswer.Comparison;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
@@ -192,14 +194,37 @@ final class Reconciliation {
         missing.sort(Comparator.comparingLong(
                 entry -> entry.getKey().getLocation() - step.arc().start() + Long.MIN_VALUE));
         missing.forEach(entry -> addMissingKey(entry.getKey(), entry.getValue()));
+        addRivals(missing, ownKeys);
         runNextStep();
+    }
+
+    private void addRivals(List<Map.Entry<ChunkKey, NodeSet>> missing, List<ChunkKey> ownKeys) {
+        if (missing.isEmpty()) {
+            return;
+        }
+        Map<Long, List<ChunkKey>> keysByLocation = Stream.concat(
+                        ownKeys.stream(), missing.stream().map(Map.Entry::getKey))
+                .collect(Collectors.groupingBy(ChunkKey::getLocation));
+        for (Map.Entry<ChunkKey, NodeSet> entry : missing) {
+            ChunkKey key = entry.getKey();
+            List<ChunkKey> others = keysByLocation.getOrDefault(key.getLocation(), List.of());
+            if (isProvenSaved(key, entry.getValue())
+                    && others.stream().anyMatch(other -> RivalKeys.outranks(key, other))
+                    && ownKeys.stream().noneMatch(other -> RivalKeys.outranks(other, key))) {
+                plan.addRival(key, entry.getValue());
+            }
+        }
+    }
+
+    private boolean isProvenSaved(ChunkKey key, NodeSet holders) {
+        return holders.size() > 1 || previousKeys.isProvenSaved(key);
     }
 
     private void addMissingKey(ChunkKey key, NodeSet holders) {
         if (holders.size() == 1 && ++soleKeyCounts[holders.getFirst()] > MAX_SOLE_KEY_COUNT) {
             exhaustedNodes = exhaustedNodes.with(holders);
         } else {
-            plan.addMissingKey(key, holders, holders.size() > 1 || previousKeys.isProvenSaved(key));
+            plan.addMissingKey(key, holders, isProvenSaved(key, holders));
         }
     }
 

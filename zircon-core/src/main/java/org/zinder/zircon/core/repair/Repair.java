@@ -107,6 +107,11 @@ public final class Repair {
         return state == KeyState.DENIED && upgradeDelay.isActive() ? KeyState.UNKNOWN : state;
     }
 
+    /** Whether other nodes have saved a higher version of the step of {@code key} in its series. */
+    public boolean isOutranked(ChunkKey key) {
+        return custody.getRivalKeys().isOutranked(key);
+    }
+
     /** The nodes of the current view that listed {@code key}, if this node lacked it when it last reconciled. */
     public NodeSet findListedHolders(ChunkKey key) {
         return sync.getListedKeys().findHolders(key.getLocation(), context.getView());
@@ -139,7 +144,8 @@ public final class Repair {
         context.getStore().listKeys(Arc.between(location, location), 1, keys -> {
             if (!keys.isEmpty()) {
                 custody.onKeyStored(location);
-            } else if (custody.getHeldArcs().contains(location)) {
+            }
+            if (custody.getHeldArcs().contains(location)) {
                 scheduler.onInsertMissed();
             }
         });
@@ -149,6 +155,7 @@ public final class Repair {
         context.getStore().write(stampedChunk, written -> {
             if (written) {
                 custody.onKeyStored(stampedChunk.getKey().getLocation());
+                custody.getRivalKeys().onKeyStored(stampedChunk.getKey());
             } else {
                 context.counters().increment(Counters.Event.WRITE_FAILURES);
             }

@@ -20,6 +20,7 @@ final class RepairPlan {
     private final NodeSet excludedNodes;
     private final ListedKeys listedKeys;
     private final PriorityQueue<PullTask> tasks = new PriorityQueue<>(1, PullTask.PRIORITY_ORDER.reversed());
+    private final List<RivalKeys.Rival> rivals = new ArrayList<>(0);
     private long omittedTaskCount;
 
     /** Keys are added clockwise from {@code origin}. {@code excludedNodes} are not expected to pull anything. */
@@ -49,6 +50,17 @@ final class RepairPlan {
                 omittedTaskCount++;
             }
         }
+    }
+
+    /** Notes that the saved {@code key} outranks another at its location. */
+    void addRival(ChunkKey key, NodeSet holders) {
+        if (rivals.size() < RivalKeys.MAX_KEY_COUNT) {
+            rivals.add(new RivalKeys.Rival(key, view.listLocations(holders)));
+        }
+    }
+
+    List<RivalKeys.Rival> listRivals() {
+        return rivals;
     }
 
     NeighborView getView() {

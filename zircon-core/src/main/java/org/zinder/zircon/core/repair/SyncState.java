@@ -141,6 +141,7 @@ final class SyncState {
 
     private void replaceListedKeys(Reconciliation reconciliation) {
         custody.getMissingKeys().onListReplaced(listedKeys, reconciliation);
+        custody.getRivalKeys().onListReplaced(reconciliation);
         listedKeys = reconciliation.getPlan().getListedKeys();
     }
 

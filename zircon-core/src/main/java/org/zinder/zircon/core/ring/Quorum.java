@@ -174,7 +174,7 @@ final class Quorum {
         if (phase == RosterPhase.NEW
                 && peer.isOnRing()
                 && peer.getQuorumNotice() instanceof QuorumNotice received
-                && received.hasHistory()) {
+                && received.provesExistingNetwork()) {
             update();
         } else {
             updateAlarm.runWithin(UPDATE_DELAY);
@@ -259,7 +259,9 @@ final class Quorum {
         wasFounding |= phase == RosterPhase.FOUNDING;
         setPhase(selectPhase(received));
         int level = switch (phase) {
-            case NEW, FOUNDING -> 0;
+            case NEW -> 0;
+            // New nodes must not found with one that has chunks, since they cannot tell which holders are absent.
+            case FOUNDING -> host.chunkStore().getChunkCount() > 0 ? 1 : 0;
             // The level tells a node that was too late to found from a wiped one.
             case JOINING -> wasFounding ? 1 : 0;
             case ESTABLISHED -> roster.computeLevel(observedSizeTest);
@@ -291,7 +293,7 @@ final class Quorum {
     private RosterPhase selectPhase(List<QuorumNotice> received) {
         return switch (phase) {
             case NEW -> {
-                if (received.stream().anyMatch(QuorumNotice::hasHistory)) {
+                if (received.stream().anyMatch(QuorumNotice::provesExistingNetwork)) {
                     yield RosterPhase.JOINING;
                 }
                 yield received.size() + 1 >= replicaCount && isIntact() ? RosterPhase.FOUNDING : phase;

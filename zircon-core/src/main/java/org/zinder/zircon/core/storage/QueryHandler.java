@@ -146,7 +146,9 @@ final class QueryHandler {
         Predicate<ChunkKey> isNewer =
                 key -> key.word1() > query.version() && key.equals(SignedChunk.getMemberKey(seriesKey, key.word1()));
         // As in probeKey, the state must hold both before and after the store's answer.
-        KeyState missingState = getMissingKeyState(nextStepKey, isNewer);
+        KeyState missingState = repair.isOutranked(SignedChunk.getMemberKey(seriesKey, query.version()))
+                ? KeyState.LISTED
+                : getMissingKeyState(nextStepKey, isNewer);
         Arc arc = Arc.between(knownLocation, seriesKey.getLocation() + SignedChunk.STEP_COUNT - 1);
         host.chunkStore().listKeys(arc, MAX_LISTED_SERIES_KEYS, keys -> {
             openReadCount--;

@@ -151,6 +151,18 @@ class PublicationOutcomeTest {
         assertThat(resolveValue()).isEqualTo(5);
     }
 
+    @Test
+    void publisherDoesNotBuildOnAFailedEditionWhoseSavedRivalTheResolveMisses() {
+        runPublisher(createPublisher(0, 1));
+        ChunkKey seriesKey = new NameCipher(KEY.getLink()).getSeriesKey(new Series(Kind.EDITIONS, 0));
+        assertThat(network.removeChunks(chunk -> chunk.matchesKey(seriesKey))).isNotEmpty();
+        network.savedChunks.add(KEY.signRecord(Kind.EDITIONS, new NameRecord(new Edition(1, createContent(7)), 0)));
+        int savedCount = network.savedChunks.size();
+
+        assertThat(runPublisher(createPublisher(7, 8))).isEqualTo(Failure.LATER_EDITION_UNREACHABLE);
+        assertThat(network.savedChunks).hasSize(savedCount);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 0", "3, 0", "3, 1", "3, 2"})
     void editionsThatTheResolveMissesAreNotReplaced(int editionCount, int visibleCount) {

@@ -402,6 +402,28 @@ class DenialEvidenceTest {
     }
 
     @Test
+    void nodesThatJoinRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders() {
+        try (Archive archive = createArchive(36)) {
+            SimulatedNetwork network = archive.network;
+            archive.preloadChunks(20);
+            archive.keys.subList(1, 20).clear();
+            offerBulletin(archive, Bulletin.INITIAL.createSuccessor().withNodeCount(36));
+            network.runFor(Duration.ofSeconds(3));
+            List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
+            holders.forEach(SimulatedNode::crash);
+            List<SimulatedNode> added = createNodes(network, 8);
+            added.forEach(node -> node.setSeeds(network.getRunningNodes().subList(0, 4)));
+            added.forEach(SimulatedNode::start);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 90)).doesNotContain(FetchResult.NOT_FOUND);
+
+            holders.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
     void nodesThatRestartRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders() {
         try (Archive archive = createArchive(40)) {
             SimulatedNetwork network = archive.network;

@@ -36,6 +36,7 @@ import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 import org.zinder.zircon.testbed.simulation.TrafficStatistics;
 
@@ -124,6 +125,36 @@ class NameTest {
                 assertThat(archive.runUntilReplicated(Duration.ofMinutes(15))).isTrue();
             }
             assertThat(resolveName(archive, archive.drawNodes(20), 1)).containsOnly(published);
+        }
+    }
+
+    /** The replicas with the failed edition are offline during the next publication, and only list it afterwards. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failedEditionIsNotResolvedWhileTheHoldersOfItsRivalAreCutOff(boolean isInOneColor) {
+        try (Archive archive = new Archive(1, 64, SimulatedNetwork::useSingleShard)) {
+            SignedChunk failed =
+                    KEY.signRecord(Kind.EDITIONS, new NameRecord(new Edition(1, createContent(archive)), 0));
+            List<SimulatedNode> replicas = isInOneColor
+                    ? archive.listReplicaSet(FIRST_SERIES_KEY).stream()
+                            .filter(node -> node.getMember().color().getIndex() == 0)
+                            .toList()
+                    : archive.listClosestNodes(FIRST_SERIES_KEY, 1);
+            replicas.forEach(SimulatedNode::crash);
+            replicas.forEach(node -> node.getChunkStore().putChunk(SimulatedCryptography.stampChunk(failed)));
+            archive.network.runFor(Duration.ofMinutes(1));
+            NameResult.Success published = publishEditions(archive, 1);
+            List<SimulatedNode> holders = archive.listHolders(
+                    KEY.signRecord(Kind.EDITIONS, published.record()).getKey());
+            replicas.forEach(SimulatedNode::start);
+            archive.network.runFor(Duration.ofSeconds(45));
+            archive.network.partition(holders, PartitionDirection.BOTH);
+
+            assertThat(resolveName(archive, replicas, 90)).isSubsetOf(published, Failure.RETRY_LATER);
+
+            archive.network.heal();
+            archive.network.runFor(Duration.ofSeconds(90));
+            assertThat(resolveName(archive, replicas, 1)).containsOnly(published);
         }
     }
 

@@ -1,0 +1,21 @@
+# A failed edition replaced the acknowledged one of its number
+
+**Found by** an independent test of the core.
+
+**Symptom.** An interrupted `add` left its edition on four replicas, which went offline. The next `add` got the same number. After the four had
+returned and its 12 holders were cut off, the name resolved to the failed edition. A further `add` built on that, and the acknowledged file was gone.
+
+**Cause.** Both ranks share a location, and a node lists keys by location. A query for a newer chunk checked only the next step, and copies of the
+lower rank ended the listing of the higher one.
+
+**Fix.** A node that sees both remembers the higher key and its holders. It answers `LISTED` to a query with a lower rank, and passes that step on only to
+a node that has compared two holders. A publisher also refuses a base that ranks below its number's receipt, which has other holders.
+
+Checking the receipt in every resolve was rejected, since it would add a round to each and make it depend on a second replica set.
+
+**Cost.** One more fetch in sequence for each publication.
+
+**Limit.** By reading, a resolve can still give the failed edition if no replica has reconciled while both ranks were in view. No publisher then builds on it.
+
+**Tests.** `NameTest.failedEditionIsNotResolvedWhileTheHoldersOfItsRivalAreCutOff` and
+`PublicationOutcomeTest.publisherDoesNotBuildOnAFailedEditionWhoseSavedRivalTheResolveMisses`.

@@ -1,0 +1,15 @@
+# Nodes that joined right after a stated node count denied a saved chunk
+
+**Found by** an independent test of the core.
+
+**Symptom.** About 3 s after a true `--node-count`, a chunk's 12 holders crashed and 6 new nodes joined. In two runs, 316 of 330 and
+172 of 240 fetches got 404.
+
+**Cause.** All nodes found again for 35 s after that bulletin, and a new node took them for a new network. It had seen none of the holders, so it
+[adopted their arc](bug-late-adoption.md).
+
+**Fix.** A founder that stores chunks advertises level 1. A new node that hears of one waits for sponsors, and gets its custody from predecessors.
+
+**Cost.** Such a node is ready up to 35 s later.
+
+**Test.** `DenialEvidenceTest.nodesThatJoinRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders`.

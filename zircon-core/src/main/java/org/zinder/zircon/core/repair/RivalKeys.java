@@ -1,0 +1,79 @@
+package org.zinder.zircon.core.repair;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.ArcSet;
+import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
+
+/**
+ * The saved keys that this node lacks, and that outrank another key at their location, as an edition outranks a failed one
+ * of its number. A listed location cannot stand for them, since copies of the lower key end it ({@code no-false-not-found}).
+ */
+final class RivalKeys {
+    /** Further keys are listed by their location only. */
+    static final int MAX_KEY_COUNT = 256;
+
+    private final Map<Long, Rival> rivalsByLocation = new TreeMap<>();
+
+    record Rival(ChunkKey key, List<Long> holderLocations) {
+        /** The arc includes the next step, whose denial would confirm the lower key as the newest. */
+        HolderGroup toHolderGroup() {
+            return new HolderGroup(new Arc(key.getLocation(), 1), holderLocations, holderLocations.size());
+        }
+    }
+
+    /** Whether {@code key} is a higher version than {@code other} of the same step of a series. */
+    static boolean outranks(ChunkKey key, ChunkKey other) {
+        return key.word1() > other.word1()
+                && key.equals(new ChunkKey(other.word0(), key.word1(), other.word2(), other.word3()));
+    }
+
+    boolean isOutranked(ChunkKey key) {
+        return rivalsByLocation.get(key.getLocation()) instanceof Rival rival && outranks(rival.key(), key);
+    }
+
+    List<HolderGroup> listHolderGroups() {
+        return rivalsByLocation.values().stream().map(Rival::toHolderGroup).toList();
+    }
+
+    /** The arcs that a node must not receive after a comparison with only {@code comparedLocations}. */
+    ArcSet findUnseenArcs(Set<Long> comparedLocations) {
+        return ArcSet.of(listHolderGroups().stream()
+                .filter(group -> !ForgottenKeys.isSeen(group.holderLocations(), group.holderCount(), comparedLocations))
+                .map(HolderGroup::arc)
+                .toList());
+    }
+
+    /** Keeps an earlier key unless it has two holders again, or all its holders have answered. */
+    void onListReplaced(Reconciliation reconciliation) {
+        Collection<Long> comparedLocations = reconciliation.listComparedLocations();
+        RepairPlan plan = reconciliation.getPlan();
+        rivalsByLocation
+                .values()
+                .removeIf(rival -> plan.getListedKeys().listHolders(rival.key()).size() > 1
+                        || (reconciliation.getArcs().contains(rival.key().getLocation())
+                                && comparedLocations.containsAll(rival.holderLocations())));
+        for (Rival rival : plan.listRivals()) {
+            long location = rival.key().getLocation();
+            if (!isOutranked(rival.key())
+                    && (rivalsByLocation.size() < MAX_KEY_COUNT || rivalsByLocation.containsKey(location))) {
+                rivalsByLocation.put(location, rival);
+            }
+        }
+    }
+
+    void onKeyStored(ChunkKey key) {
+        if (!isOutranked(key)) {
+            rivalsByLocation.remove(key.getLocation());
+        }
+    }
+
+    void retainArcs(ArcSet arcs) {
+        rivalsByLocation.keySet().removeIf(location -> !arcs.contains(location));
+    }
+}
