@@ -10,10 +10,13 @@ seed served 17 chunks.
 **Fix.** Its address is on disk before the first datagram, and the next start dials it before any other. While she has no color,
 the last seed that was silent also stays on disk, so one that was only paused gives her its color at the next start.
 
-**Tests.** `ConfinementTest.addedSeedOfAnInterruptedDialDecidesTheColorAtTheNextStart` and
+`audit readers` on `mixed` then gave 1 of 8 interrupted readers two colors: her one repeated dial timed out on a lossy link. A reader without a
+color now dials that seed three times.
+
+**Tests.** `ConfinementTest.addedSeedOfAnInterruptedDialDecidesTheColorAtTheNextStart`, `oneTimeoutDoesNotMakeAReaderLeave…` and
 `addedSeedThatWasSilentDecidesTheColorIfItAnswersAtTheNextStart`.
 
-**Cost.** After a mistyped `--seed`, her next start waits 5 s for it. The first version could also
+**Cost.** After a mistyped `--seed`, her next start waits 15 s for it. The first version could also
 [lock her out](bug-interrupted-dial-locks-out.md).
 
 **Open.** Such a seed that stays silent, or forwards the dial, has her address, and she never learns its color

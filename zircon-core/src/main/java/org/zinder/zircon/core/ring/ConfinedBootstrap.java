@@ -45,6 +45,9 @@ final class ConfinedBootstrap {
 
     private static final int HEDGED_SEED_COUNT = 3;
 
+    /** A seed of an interrupted dial may have answered, so one handshake that packet loss ends must not give her another color. */
+    private static final int PENDING_SEED_DIAL_COUNT = 3;
+
     /** Enough for a volunteer's saved guards and the seeds of its color to answer. */
     private static final Duration CONFINED_START_TIMEOUT = Duration.ofSeconds(15);
 
@@ -193,7 +196,8 @@ final class ConfinedBootstrap {
             return;
         }
         if (readerColor.getPendingSeed() instanceof InetSocketAddress pending) {
-            dialSeeds(new ArrayDeque<>(List.of(new Seed(pending, null))), 1);
+            int dialCount = readerColor.isCommitted() ? 1 : PENDING_SEED_DIAL_COUNT;
+            dialSeeds(new ArrayDeque<>(Collections.nCopies(dialCount, new Seed(pending, null))), 1);
             return;
         }
         List<Seed> candidates =

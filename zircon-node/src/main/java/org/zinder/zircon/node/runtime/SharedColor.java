@@ -19,7 +19,6 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
-import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigException;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.identity.Invite;
@@ -114,6 +113,9 @@ final class SharedColor implements Closeable {
                 if (createUpdate(state) instanceof SavedState update) {
                     FileStateStore.writeState(file, update);
                 }
+            } else if (readCommittedState() instanceof SavedState shared && !shared.hasColorConflict()) {
+                // A short command can end before its next check.
+                var _ = checkForOtherColor(shared, state);
             }
         } catch (IOException | ConfigException exception) {
             logWriteFailure(exception);
@@ -221,12 +223,9 @@ final class SharedColor implements Closeable {
         if (state.hasColorConflict()) {
             return true;
         }
-        if (shared.entrySeed() instanceof Seed recorded && state.entrySeed() instanceof Seed current) {
+        if (selectingColor) {
             // A member of another color than the listed one has answered the reader's first dial.
-            return selectingColor
-                    && shared.color() != state.color()
-                    && shared.guards().isEmpty()
-                    && Addresses.format(recorded.address()).equals(Addresses.format(current.address()));
+            return state.entrySeed() != null && shared.color() != state.color();
         }
         // A volunteer keeps its guards current until a command uses the file, which adds a size history.
         return state.confined()

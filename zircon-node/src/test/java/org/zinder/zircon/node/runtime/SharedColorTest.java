@@ -111,6 +111,19 @@ class SharedColorTest {
     }
 
     @Test
+    void recordFollowsTheFirstDialAlsoIfThatWentToAnotherSeedThanTheSelectedOne() throws IOException {
+        SharedColor reader = createSharedColor(Role.READER);
+        assertThat(reader.adoptColor(null)).isNull();
+        Seed selected =
+                new Seed(Addresses.parseUnresolved("127.0.0.1:10"), new Seed.Identity(new NodeId(5, 6), Color.RED));
+
+        reader.recordState(new SavedState(Color.RED, selected, List.of(), List.of(), SizeHistory.UNKNOWN, null));
+        reader.recordState(createReaderState(Color.GREEN));
+
+        assertThat(createSharedColor(Role.READER).adoptColor(null).color()).isEqualTo(Color.GREEN);
+    }
+
+    @Test
     void runningReaderRestoresADeletedRecord() throws IOException {
         SharedColor running = createSharedColor(Role.READER);
         SavedState green = running.adoptColor(createReaderState(Color.GREEN));

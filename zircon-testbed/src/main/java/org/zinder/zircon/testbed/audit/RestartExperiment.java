@@ -2,7 +2,6 @@ package org.zinder.zircon.testbed.audit;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,8 +21,6 @@ import org.zinder.zircon.testbed.simulation.SimulatedNode;
  * control has the behavior of release 0.2.0.
  */
 final class RestartExperiment {
-    /** A volunteer restarts confined only in a network that it estimates at 64 nodes or more. */
-    private static final int MIN_VOLUNTEER_NODE_COUNT = 128;
 
     /** Enough for a handshake, and less than the dial timeout. */
     private static final Duration INTERRUPTION_DELAY = Duration.ofSeconds(2);
@@ -44,13 +41,10 @@ final class RestartExperiment {
 
     List<Finding> run(int nodeCount) {
         String prefix = "links to two colors at " + nodeCount + " nodes: ";
-        List<Finding> findings = new ArrayList<>(List.of(
+        return List.of(
                 createFinding(prefix + "readers interrupted while a seed answers", this::measureInterruptedDials),
-                createFinding(prefix + "readers whose guard has a new invite", this::measureReinstalledGuards)));
-        if (nodeCount >= MIN_VOLUNTEER_NODE_COUNT) {
-            findings.add(createFinding(prefix + "restarted unreachable volunteers", this::measureVolunteers));
-        }
-        return findings;
+                createFinding(prefix + "readers whose guard has a new invite", this::measureReinstalledGuards),
+                createFinding(prefix + "restarted unreachable volunteers", this::measureVolunteers));
     }
 
     private static Finding createFinding(String description, Function<Boolean, Share> measurement) {

@@ -393,6 +393,26 @@ class ConfinementTest {
     }
 
     @Test
+    void oneTimeoutDoesNotMakeAReaderLeaveTheSeedOfAnInterruptedDial() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0));
+        setAddedSeed(5);
+        reader.start();
+        network.runFor(Duration.ofMillis(10));
+        reader.crash();
+        network.setSettingsOperator(settings -> settings);
+
+        getNodes(5).forEach(SimulatedNode::pause);
+        reader.start();
+        network.runFor(Transport.DIAL_TIMEOUT.plusSeconds(1));
+        getNodes(5).forEach(SimulatedNode::resume);
+        network.runFor(JOIN_TIME);
+
+        assertThat(Networks.getStatus(reader).tunnelCount()).isPositive();
+        assertThat(Networks.getStatus(reader).color()).isEqualTo(Color.GREEN);
+    }
+
+    @Test
     void addedSeedThatWasSilentDecidesTheColorIfItAnswersAtTheNextStart() {
         SimulatedNode reader = createReader();
         reader.setIdentifiedSeeds(getNodes(0));
