@@ -1,8 +1,13 @@
 package org.zinder.zircon.core.routing;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.zinder.zircon.core.host.Scheduler;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.support.TokenBucket;
 
 /**
@@ -27,12 +32,22 @@ final class DuplicateBudget {
     /** With this surcharge, congestion adds at most a tenth to the requests of each hop. */
     private static final int LIVE_PEER_EXTRA_TOKENS = 3;
 
+    /** Tokens below the burst. They bypass the other peers while one live peer has caused most of the recent duplicates. */
+    private static final int RESERVE = BURST;
+
+    private static final int RECENT_DUPLICATE_COUNT = 5;
+
     private final Scheduler scheduler;
     private final TokenBucket tokens;
 
+    /** The latest duplicates that did not need the reserve. */
+    private final Deque<Duplicate> recentDuplicates = new ArrayDeque<>(0);
+
+    private record Duplicate(NodeId peerId, BooleanSupplier peerSilent) {}
+
     DuplicateBudget(Scheduler scheduler) {
         this.scheduler = scheduler;
-        this.tokens = new TokenBucket(scheduler, BURST, TOKENS_PER_SECOND);
+        this.tokens = new TokenBucket(scheduler, RESERVE + BURST, TOKENS_PER_SECOND);
     }
 
     void recordTimelyAcknowledgement() {
@@ -40,16 +55,35 @@ final class DuplicateBudget {
     }
 
     /** {@code peerSilent} tells whether the bypassed peer has still sent nothing. */
-    boolean tryAcquire(BooleanSupplier peerSilent) {
-        if (!tokens.tryAcquire()) {
+    boolean tryAcquire(NodeId peerId, BooleanSupplier peerSilent) {
+        boolean needsReserve = tokens.getTokens() < RESERVE + 1;
+        if ((needsReserve && !isDominatedByAnotherPeer(peerId)) || !tokens.tryAcquire()) {
             return false;
         }
+        if (!needsReserve) {
+            recentDuplicates.addLast(new Duplicate(peerId, peerSilent));
+            if (recentDuplicates.size() > RECENT_DUPLICATE_COUNT) {
+                recentDuplicates.removeFirst();
+            }
+        }
+        // A peer that has taken a token above the reserve must not exhaust the reserve with its surcharges.
+        int minSurchargedTokens = (needsReserve ? 0 : RESERVE) - LIVE_PEER_EXTRA_TOKENS;
         scheduler.schedule(LIVENESS_CHECK_DELAY, () -> {
             // An unbounded debt would let one slow peer block the bypass of crashed ones for long.
-            if (!peerSilent.getAsBoolean() && tokens.getTokens() >= -LIVE_PEER_EXTRA_TOKENS) {
+            if (!peerSilent.getAsBoolean() && tokens.getTokens() >= minSurchargedTokens) {
                 tokens.consume(LIVE_PEER_EXTRA_TOKENS);
             }
         });
         return true;
+    }
+
+    /** A peer that stays silent gets no further requests, so it cannot keep the budget exhausted. */
+    private boolean isDominatedByAnotherPeer(NodeId peerId) {
+        List<NodeId> liveIds = recentDuplicates.stream()
+                .filter(duplicate -> !duplicate.peerSilent().getAsBoolean())
+                .map(Duplicate::peerId)
+                .toList();
+        return liveIds.stream()
+                .anyMatch(id -> !id.equals(peerId) && 2 * Collections.frequency(liveIds, id) > RECENT_DUPLICATE_COUNT);
     }
 }

@@ -150,7 +150,7 @@ final class Forwarder {
         public void onAcknowledgementMissed(Peer peer) {
             if ((route.operation() instanceof Operation.OnChunk || !transport.isOverloaded())
                     && canReroute()
-                    && getDuplicateBudget().tryAcquire(peer::isSuspected)) {
+                    && getDuplicateBudget().tryAcquire(peer.getMember().id(), peer::isSuspected)) {
                 reroute();
             }
         }
