@@ -36,6 +36,7 @@ final class Request implements Cancellable {
     long firstRefusalAtNanos;
     long firstSentAtNanos = Long.MAX_VALUE;
     long retryAtNanos;
+    long sentInsertCountAtSubmission;
     long downlinkCongestedAtNanos;
 
     private final BiConsumer<Answer, ColorSet> callback;

@@ -41,6 +41,7 @@ public final class RequestScheduler {
     private final Counters counters;
     private final HedgePolicy hedgePolicy;
     private final InteractiveWindow interactiveWindow;
+    private final InsertBacklog insertBacklog = new InsertBacklog();
     private final DownlinkEstimator downlink = new DownlinkEstimator();
     private final SlowTunnelDetector slowTunnelDetector = new SlowTunnelDetector();
     private final RequestQueue queue = new RequestQueue();
@@ -77,6 +78,7 @@ public final class RequestScheduler {
             BiConsumer<Answer, ColorSet> callback) {
         Request request = new Request(host, owner, group, plan, deadlineNanos, callback);
         requests.add(request);
+        insertBacklog.recordSubmission(request);
         if (plan.key().listPaths().isEmpty()) {
             plan.key().whenResolved(_ -> runRoundSoon());
         }
@@ -137,6 +139,7 @@ public final class RequestScheduler {
             }
             interactiveWindow.refuseIfOverdue(request, nowNanos);
         }
+        insertBacklog.refuseExcess(List.copyOf(requests), nowNanos);
         requests = requests.stream()
                 .filter(request -> !request.isFinished())
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -185,6 +188,7 @@ public final class RequestScheduler {
         counters.increment(request.attemptCount > 1 ? Counters.Event.CLIENT_RETRIES : Counters.Event.CLIENT_ATTEMPTS);
         if (request.attemptCount == 1) {
             interactiveWindow.recordFirstAttempt(request);
+            insertBacklog.recordFirstAttempt(request);
         }
         if (request.owner.claimsTunnels) {
             pool.claimTunnel(attempt.table.tunnel, request.owner);

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
@@ -122,25 +121,43 @@ class SlowDownlinkTest {
 
     /** The uplink sends about 300 chunks before an insert times out. */
     @Test
-    @ExpectedToFail(
-            value = "inserts that exceed the capacity wait, instead of being refused at once",
-            withExceptions = AssertionError.class)
     void excessInsertsAreRefusedAtOnce() {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
-            SimulatedNode publisher = network.createNode(Role.PUBLISHER, SLOW_LINK);
-            publisher.start();
-            network.runFor(Duration.ofSeconds(30));
-            List<InsertResult> results = new ArrayList<>();
-
-            for (int index = 0; index < 1_000; index++) {
-                Chunk chunk = Chunk.of(
-                        ByteBuffer.allocate(Chunk.SIZE_BYTES).putInt(index).array());
-                publisher.getProtocolNode().getSharedSession().insert(chunk, results::add);
-            }
+            List<InsertResult> results = startInsertsOnSlowLink(network, 1_000);
             network.runFor(Duration.ofSeconds(5));
 
-            assertThat(results).contains(InsertResult.RETRY_LATER);
+            assertThat(results).filteredOn(InsertResult.RETRY_LATER::equals).hasSizeGreaterThan(600);
+
+            network.runFor(Duration.ofSeconds(55));
+
+            assertThat(results)
+                    .hasSize(1_000)
+                    .filteredOn(InsertResult.SAVED::equals)
+                    .hasSizeGreaterThan(150);
         }
+    }
+
+    @Test
+    void burstOfInsertsWithinTheCapacityIsSaved() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
+            List<InsertResult> results = startInsertsOnSlowLink(network, 150);
+            network.runFor(Duration.ofMinutes(1));
+
+            assertThat(results).hasSize(150).containsOnly(InsertResult.SAVED);
+        }
+    }
+
+    private static List<InsertResult> startInsertsOnSlowLink(SimulatedNetwork network, int chunkCount) {
+        SimulatedNode publisher = network.createNode(Role.PUBLISHER, SLOW_LINK);
+        publisher.start();
+        network.runFor(Duration.ofSeconds(30));
+        List<InsertResult> results = new ArrayList<>();
+        for (int index = 0; index < chunkCount; index++) {
+            Chunk chunk =
+                    Chunk.of(ByteBuffer.allocate(Chunk.SIZE_BYTES).putInt(index).array());
+            publisher.getProtocolNode().getSharedSession().insert(chunk, results::add);
+        }
+        return results;
     }
 
     private static SimulatedNode startSlowReader(SimulatedNetwork network) {

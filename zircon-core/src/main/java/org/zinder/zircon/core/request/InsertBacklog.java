@@ -1,0 +1,52 @@
+package org.zinder.zircon.core.request;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Refuses the single inserts that exceed the capacity, before they cost an upload. They would otherwise be sent shortly
+ * before their clients give up. A file needs no such limit, because it submits its chunks as earlier ones are saved.
+ */
+final class InsertBacklog {
+    /** Leaves a third of a client's 60 s for the copies and their confirmation. */
+    private static final long MAX_WAIT_NANOS = Duration.ofSeconds(40).toNanos();
+
+    /** A shorter wait may contain no answer of a coordinator, and so gives no rate. */
+    private static final long MIN_SAMPLE_NANOS = Duration.ofSeconds(4).toNanos();
+
+    /** This many inserts may wait at any rate, as while tunnels are replaced. */
+    private static final int MIN_WAITING_COUNT = 64;
+
+    private long sentCount;
+
+    void recordSubmission(Request request) {
+        request.sentInsertCountAtSubmission = sentCount;
+    }
+
+    void recordFirstAttempt(Request request) {
+        sentCount += isLimited(request) ? 1 : 0;
+    }
+
+    /** Fails each insert that would wait too long at the rate since its submission. {@code requests} is oldest first. */
+    void refuseExcess(List<Request> requests, long nowNanos) {
+        int waitingCount = 0;
+        for (Request request : requests) {
+            if (!isLimited(request) || request.attemptCount > 0 || request.isFinished()) {
+                continue;
+            }
+            long waitedNanos = nowNanos - request.submittedAtNanos;
+            long intervalNanos = waitedNanos / Math.max(1, sentCount - request.sentInsertCountAtSubmission);
+            if (waitingCount >= MIN_WAITING_COUNT
+                    && waitedNanos >= MIN_SAMPLE_NANOS
+                    && waitedNanos + waitingCount * intervalNanos > MAX_WAIT_NANOS) {
+                request.fail();
+            } else {
+                waitingCount++;
+            }
+        }
+    }
+
+    private static boolean isLimited(Request request) {
+        return request.hasKind(RequestPlan.Kind.INSERT) && !request.owner.claimsTunnels;
+    }
+}
