@@ -78,7 +78,7 @@ public final class ApiServer implements AutoCloseable {
         var publicLimit = new RequestLimit(MAX_PUBLIC_REQUEST_COUNT, "requests without a token", Duration.ZERO);
         addPageRoutes(router, authenticator, publicLimit);
         addFileRoutes(router, authenticator, new FileService(network), publicLimit);
-        return new ApiServer(HttpListener.bind(address, router), router);
+        return new ApiServer(HttpListener.bind(address, router, System::nanoTime), router);
     }
 
     private static void addPageRoutes(Router router, Authenticator authenticator, RequestLimit publicLimit) {

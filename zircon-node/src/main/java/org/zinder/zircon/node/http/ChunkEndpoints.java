@@ -40,6 +40,7 @@ final class ChunkEndpoints {
 
     record KeyResponse(String key) {}
 
+    /** {@code nanoClock} must be that of the listener. */
     ChunkEndpoints(ChunkNetwork network, LongSupplier nanoClock) {
         this.network = network;
         this.nanoClock = nanoClock;
@@ -48,7 +49,7 @@ final class ChunkEndpoints {
 
     /** {@code GET /v1/chunks/{key}}. */
     void getChunk(Exchange exchange, String hexKey) throws IOException, InterruptedException {
-        long startNanos = nanoClock.getAsLong();
+        long startNanos = exchange.getReceivedAtNanos();
         Duration fetchTimeout = selectFetchTimeout(startNanos);
         Future<FetchResult> fetch = network.getSharedSession().fetch(parseKey(hexKey), Urgency.INTERACTIVE);
         // Encoded before the wait, because the first use of the JSON mapper takes longer than the timeout leaves.

@@ -17,14 +17,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.http.server.Handler;
 import org.zinder.zircon.node.http.server.HttpListener;
 
 @Timeout(120)
@@ -100,15 +103,53 @@ class ChunkEndpointsTest {
         server.network.setRecentlyPaused(wasPaused);
         server.network.setLag(Duration.ofMillis(lagMillis));
 
+        requestUnavailableChunk(endpoints, () -> TimeUnit.MILLISECONDS.toNanos(clockMillis.get()), () -> {});
+
+        assertThat(fetch.timeoutMillis).isEqualTo(expectedTimeoutMillis);
+        assertThat(fetch).isCancelled();
+    }
+
+    @Test
+    void fetchIsAnsweredWithinFiveSecondsIfItsHandlerStartsLate() throws Exception {
+        assertThat(computeAnswerDelay(Duration.ZERO, Duration.ofSeconds(1))).isEqualTo(Duration.ofMillis(4_700));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the time for which a request waits unread in its socket does not count",
+            withExceptions = AssertionError.class)
+    void fetchIsAnsweredWithinFiveSecondsIfItIsReadLate() throws Exception {
+        assertThat(computeAnswerDelay(Duration.ofSeconds(1), Duration.ZERO)).isLessThan(Duration.ofSeconds(5));
+    }
+
+    /** The simulated time from sending a request to the end of its timeout, if the node's threads stall as given. */
+    private Duration computeAnswerDelay(Duration eventLoopStall, Duration handlerStall) throws Exception {
+        var clockNanos = new AtomicLong();
+        var endpoints = new ChunkEndpoints(server.network, clockNanos::get);
+        var fetch = new ExpiringFetch();
+        server.network.setFetchHandler(_ -> fetch);
+        long sentAtNanos = clockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+
+        requestUnavailableChunk(
+                endpoints,
+                () -> clockNanos.addAndGet(eventLoopStall.toNanos()),
+                () -> clockNanos.addAndGet(handlerStall.toNanos()));
+
+        return Duration.ofNanos(clockNanos.get() - sentAtNanos).plusMillis(fetch.timeoutMillis);
+    }
+
+    private static void requestUnavailableChunk(
+            ChunkEndpoints endpoints, LongSupplier listenerClock, Runnable beforeHandler) throws Exception {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        try (var listener = HttpListener.bind(address, exchange -> endpoints.getChunk(exchange, "ab".repeat(32)));
+        Handler handler = exchange -> {
+            beforeHandler.run();
+            endpoints.getChunk(exchange, "ab".repeat(32));
+        };
+        try (var listener = HttpListener.bind(address, handler, listenerClock);
                 var client = HttpClient.newHttpClient()) {
             var request = HttpRequest.newBuilder(URI.create("http://" + Addresses.format(listener.getAddress())));
             assertProblem(client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()), 503);
         }
-
-        assertThat(fetch.timeoutMillis).isEqualTo(expectedTimeoutMillis);
-        assertThat(fetch).isCancelled();
     }
 
     /** Records the timeout of a wait, and ends that wait at once. */

@@ -81,8 +81,8 @@ class ServerMemoryTest {
                 maxUnreadBytes.accumulateAndGet(count * block.length - readBytes.get(), Math::max);
             }
         };
-        try (HttpListener listener =
-                        HttpListener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), handler);
+        try (HttpListener listener = HttpListener.bind(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), handler, System::nanoTime);
                 Socket socket = new Socket()) {
             socket.setReceiveBufferSize(128 * 1024);
             socket.connect(listener.getAddress());

@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final SocketChannel channel;
     private final Handler handler;
+    private final LongSupplier nanoClock;
     private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
     private final Thread thread;
     private final Runnable onRequestFinished;
@@ -50,12 +52,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     sealed interface Part {}
 
-    private record Head(HttpRequest request) implements Part {}
+    private record Head(HttpRequest request, long receivedAtNanos) implements Part {}
 
     @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
     record Body(byte[] bytes, boolean last, boolean malformed) implements Part {}
 
-    Connection(SocketChannel channel, Handler handler, Runnable onRequestFinished) {
+    Connection(SocketChannel channel, Handler handler, LongSupplier nanoClock, Runnable onRequestFinished) {
+        this.nanoClock = nanoClock;
         this.onRequestFinished = onRequestFinished;
         this.channel = channel;
         this.handler = handler;
@@ -91,7 +94,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         if (message instanceof HttpRequest request) {
-            parts.add(new Head(request));
+            parts.add(new Head(request, nanoClock.getAsLong()));
         }
         if (message instanceof HttpContent content) {
             byte[] bytes = ByteBufUtil.getBytes(content.content());
@@ -114,8 +117,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void serveRequests() {
         try {
-            while (takePart(IDLE_TIMEOUT) instanceof Head(HttpRequest request)) {
-                Exchange exchange = new Exchange(this, request);
+            while (takePart(IDLE_TIMEOUT) instanceof Head(HttpRequest request, long receivedAtNanos)) {
+                Exchange exchange = new Exchange(this, request, receivedAtNanos);
                 runHandler(exchange);
                 isBodyRequested = false;
                 if (!exchange.finishResponse()) {

@@ -32,16 +32,23 @@ public final class Exchange {
 
     private final Connection connection;
     private final HttpRequest request;
+    private final long receivedAtNanos;
     private final RequestBody body;
     private final HttpHeaders commonHeaders = new DefaultHttpHeaders();
     private @Nullable RequestTarget target;
     private boolean responseStarted;
     private boolean keepAlive;
 
-    Exchange(Connection connection, HttpRequest request) {
+    Exchange(Connection connection, HttpRequest request, long receivedAtNanos) {
+        this.receivedAtNanos = receivedAtNanos;
         this.connection = connection;
         this.request = request;
         this.body = new RequestBody(connection, HttpUtil.is100ContinueExpected(request));
+    }
+
+    /** The time on the listener's clock at which the request's head was read. */
+    public long getReceivedAtNanos() {
+        return receivedAtNanos;
     }
 
     public HttpMethod getMethod() {

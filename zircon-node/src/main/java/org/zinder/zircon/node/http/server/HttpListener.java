@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
 /** A listening socket and its connections. */
 public final class HttpListener implements AutoCloseable {
@@ -46,7 +47,8 @@ public final class HttpListener implements AutoCloseable {
         this.connections = connections;
     }
 
-    public static HttpListener bind(InetSocketAddress address, Handler handler) throws IOException {
+    public static HttpListener bind(InetSocketAddress address, Handler handler, LongSupplier nanoClock)
+            throws IOException {
         EventLoopGroup eventLoops = SharedEventLoops.acquireGroup();
         ChannelGroup connections = new DefaultChannelGroup(eventLoops.next(), true);
         Semaphore budgetBytes = new Semaphore(REQUEST_BUDGET_BYTES);
@@ -59,7 +61,7 @@ public final class HttpListener implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        acceptConnection(channel, connections, handler, budgetBytes);
+                        acceptConnection(channel, connections, handler, nanoClock, budgetBytes);
                     }
                 })
                 .bind(address)
@@ -72,7 +74,11 @@ public final class HttpListener implements AutoCloseable {
     }
 
     private static void acceptConnection(
-            SocketChannel channel, ChannelGroup connections, Handler handler, Semaphore budgetBytes) {
+            SocketChannel channel,
+            ChannelGroup connections,
+            Handler handler,
+            LongSupplier nanoClock,
+            Semaphore budgetBytes) {
         if (connections.size() >= MAX_CONNECTION_COUNT) {
             var _ = channel.close();
             return;
@@ -90,7 +96,10 @@ public final class HttpListener implements AutoCloseable {
         var decoder = new BudgetedRequestDecoder(limits, budgetBytes);
         var _ = channel.closeFuture().addListener(_ -> decoder.releaseBudget());
         channel.pipeline()
-                .addLast(decoder, new HttpResponseEncoder(), new Connection(channel, handler, decoder::finishRequest));
+                .addLast(
+                        decoder,
+                        new HttpResponseEncoder(),
+                        new Connection(channel, handler, nanoClock, decoder::finishRequest));
     }
 
     public InetSocketAddress getAddress() {
