@@ -2,9 +2,14 @@
 
 - **Found by** `zircon audit real-linking --profile mixed`, which restarts its nodes and inserts at once.
 - **Symptom.** 3 of 11 audits of 0.2.0 ended with "request timed out".
-- **Cause.** Slow nodes [flooded their uplinks](bug-slow-uplink.md) with up to ten times what fits. That is fixed, but the
-  timeout still occurs, and its remaining cause is unknown.
-- **Fix.** Partial. With b0ae27b and 47a8588, 3 of 8 audits timed out on 4 cores that also ran other clusters or a build, and 2 more
-  were stopped after 190 s. None of 6 timed out when three audits had those cores nearly to themselves. The audit's own timeout is
-  unchanged, since a longer one would hide the stall.
-- **Tests.** None, because no deterministic case is known.
+- **Cause.** Slow nodes [flooded their uplinks](bug-slow-uplink.md) with up to ten times what fits. That is fixed. A trace of
+  six audits on 6 cores showed two more causes. The starved nodes needed 22 to 52 s to become ready. Their peers discarded most trains
+  for lag, and each restart of the measurement discarded the few results, so slow nodes advertised 2.5 MB/s for 46 to over 90 s and
+  coordinated up to 17 inserts.
+- **Fix.** Partial. Congestion before the first estimate now keeps the results, and two of them replace the default. The audit's
+  client gave up at the same 60 s as the node, and so never saw its retry-later. It now waits 70 s and retries, so the audit no longer
+  shows the stall. Still open: rejoining is as slow as before, and a node with fewer than two results advertises the default.
+  Saving the estimate across restarts was not tried.
+- **Tests.** `UplinkMeasurementTest.congestionKeepsTheFirstSamplesAndReplacesTheDefaultWithTheirMedian`.
+  `congestedNodeWithoutAnyReportAdvertisesLessThanTheDefault` is expected to fail.
+- **Cost.** Two low results can slow a congested, starting node until more arrive.

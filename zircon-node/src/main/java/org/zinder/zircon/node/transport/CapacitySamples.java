@@ -11,6 +11,7 @@ import java.util.OptionalInt;
 final class CapacitySamples {
     private static final int MAX_SAMPLE_COUNT = 15;
     private static final int MIN_CLUSTER_SIZE = 4;
+    private static final int MIN_PROVISIONAL_SAMPLE_COUNT = 2;
     private static final int CONFIRMED_CLUSTER_SIZE = 6;
     private static final double CLUSTER_WIDTH_RATIO = 1.15;
 
@@ -18,16 +19,23 @@ final class CapacitySamples {
     private static final int MAX_PLAUSIBLE_BYTES_PER_SECOND = 25_000_000;
 
     private final ArrayDeque<Integer> samples = new ArrayDeque<>();
+    private boolean hasEverAgreed;
+    private boolean wasRestarted;
 
     void add(int bytesPerSecond) {
         samples.add(Math.max(0, bytesPerSecond));
         if (samples.size() > MAX_SAMPLE_COUNT) {
             samples.remove();
         }
+        hasEverAgreed |= findAgreedBytesPerSecond().isPresent();
     }
 
-    void clear() {
-        samples.clear();
+    /** Called under congestion. The samples of the first measurement stay, because busy peers report few trains. */
+    void restartMeasurement() {
+        wasRestarted = true;
+        if (hasEverAgreed) {
+            samples.clear();
+        }
     }
 
     /** Whether more samples are unlikely to change the estimate. */
@@ -35,8 +43,17 @@ final class CapacitySamples {
         return isMajority(findLargestCluster(), CONFIRMED_CLUSTER_SIZE);
     }
 
-    /** Empty until some samples agree. If they never agree, the median of a full set is used. */
+    /** Congestion before the first agreement refutes the default rate, so then a lower median replaces it. */
     OptionalInt estimateBytesPerSecond() {
+        if (hasEverAgreed || !wasRestarted || samples.size() < MIN_PROVISIONAL_SAMPLE_COUNT) {
+            return findAgreedBytesPerSecond();
+        }
+        int upperMedian = samples.stream().sorted().toList().get(samples.size() / 2);
+        return OptionalInt.of(Math.min(upperMedian, UplinkEstimator.DEFAULT_BYTES_PER_SECOND));
+    }
+
+    /** Empty until some samples agree. If they never agree, the median of a full set is used. */
+    private OptionalInt findAgreedBytesPerSecond() {
         List<Integer> cluster = findLargestCluster();
         if (isMajority(cluster, MIN_CLUSTER_SIZE)) {
             // Above the median, because small delays at the receiver lower a sample more often than they raise it.

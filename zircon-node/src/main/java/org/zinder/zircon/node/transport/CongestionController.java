@@ -61,6 +61,7 @@ final class CongestionController {
 
     private final LongSupplier nanoClock;
     private final LongSupplier roundTripNanos;
+    private final RandomLossEstimator randomLoss = new RandomLossEstimator();
     private @Nullable TokenBucket bucket;
     private double bytesPerSecond = Double.POSITIVE_INFINITY;
     private int sentCount;
@@ -140,6 +141,7 @@ final class CongestionController {
     /** The arguments are QUIC's totals for the connection. */
     void recordStatistics(long sentBytes, long lostBytes) {
         long nowNanos = nanoClock.getAsLong();
+        randomLoss.recordRoundTrip(roundTripNanos.getAsLong());
         double decay = Math.exp((statisticsNanos - nowNanos) / ENTRY_DECAY_NANOS);
         recentSentBytes = decay * recentSentBytes + (sentBytes - totalSentBytes);
         recentLostBytes = decay * recentLostBytes + (lostBytes - totalLostBytes);
@@ -163,6 +165,7 @@ final class CongestionController {
     void recordReport(DeliveryReport report) {
         reportNanos = nanoClock.getAsLong();
         sentCountAtReport = sentCount;
+        randomLoss.recordReport(report, bytesPerSecond, reportNanos);
         if (!isLimited() || report.sentCount() - sentCountAtRateChange < 0) {
             return;
         }
@@ -173,7 +176,8 @@ final class CongestionController {
         if (sampleCount < MIN_SAMPLE_DATAGRAM_COUNT) {
             return;
         }
-        double lossRatio = 1 - (double) (report.receivedCount() - sampleStart.receivedCount()) / sampleCount;
+        double randomLossRatio = randomLoss.getLossRatio(reportNanos);
+        double lossRatio = (report.computeLossRatioSince(sampleStart) - randomLossRatio) / (1 - randomLossRatio);
         boolean isComplete = sampleCount >= MAX_SAMPLE_DATAGRAM_COUNT;
         if (lossRatio > MAX_RANDOM_LOSS_RATIO + (isComplete ? 0 : LOSS_MARGIN / Math.sqrt(sampleCount))) {
             decreaseRate(Math.max(MIN_DECREASE_FACTOR, DECREASE_MARGIN * (1 - lossRatio)));

@@ -57,6 +57,10 @@ sealed interface DatagramFrame {
 
     /** {@code receivedCount} full datagrams had arrived when the query with {@code sentCount} did. */
     record DeliveryReport(int sentCount, int receivedCount) implements DatagramFrame {
+        double computeLossRatioSince(DeliveryReport earlier) {
+            return 1 - (double) (receivedCount - earlier.receivedCount) / (sentCount - earlier.sentCount);
+        }
+
         @Override
         public ByteBuf encode(ByteBufAllocator allocator) {
             return allocator

@@ -55,12 +55,13 @@ final class UplinkEstimator {
         return bytesPerSecond;
     }
 
-    /** A restart discards the samples. The estimate stays until new samples agree. */
+    /** After a restart, a measured estimate stays until new samples agree. */
     void restartMeasurementIfDue(boolean isCongested, long nowNanos) {
         if (restarts.tryRestart(isCongested, bytesPerSecond, nowNanos)) {
             intervalNanos = FIRST_INTERVAL_NANOS;
             trainLength = SHORT_TRAIN_LENGTH;
-            samples.clear();
+            samples.restartMeasurement();
+            applyEstimate();
         }
     }
 
@@ -90,6 +91,10 @@ final class UplinkEstimator {
         probedConnection = null;
         trainLength = sampleBytesPerSecond < MIN_LONG_TRAIN_BYTES_PER_SECOND ? SHORT_TRAIN_LENGTH : LONG_TRAIN_LENGTH;
         samples.add(sampleBytesPerSecond);
+        applyEstimate();
+    }
+
+    private void applyEstimate() {
         samples.estimateBytesPerSecond().ifPresent(capacity -> {
             int usable = Math.max((int) (capacity * USABLE_SHARE), MIN_BYTES_PER_SECOND);
             bytesPerSecond = (int) Math.min(usable, limitBytesPerSecond);

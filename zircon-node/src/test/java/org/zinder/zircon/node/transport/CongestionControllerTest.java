@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.support.TokenBucket;
 import org.zinder.zircon.node.transport.DatagramFrame.DeliveryReport;
 
@@ -19,8 +18,8 @@ class CongestionControllerTest {
 
     private long nowNanos;
     private int receivedCount;
-    private final CongestionController controller =
-            new CongestionController(() -> nowNanos, Duration.ofMillis(50)::toNanos);
+    private long roundTripNanos = Duration.ofMillis(50).toNanos();
+    private final CongestionController controller = new CongestionController(() -> nowNanos, () -> roundTripNanos);
 
     @BeforeEach
     void startLimit() {
@@ -39,14 +38,26 @@ class CongestionControllerTest {
         assertThat(controller.isLimited()).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(value = "random loss above 20% is taken for congestion", withExceptions = AssertionError.class)
-    void limitSurvivesHeavyRandomLoss() {
-        SplittableRandom random = new SplittableRandom(1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void limitSurvivesHeavyRandomLoss(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
 
         sendFor(Duration.ofMinutes(5), () -> random.nextDouble() >= 0.4);
 
         assertThat(controller.getBytesPerSecond()).isGreaterThan(48_000);
+    }
+
+    /** Other links keep the queue full, so the loss does not depend on this link's rate. */
+    @Test
+    void lossAtAFullSharedQueueIsNotTakenForRandomLoss() {
+        SplittableRandom random = new SplittableRandom(1);
+        roundTripNanos += Duration.ofMillis(100).toNanos();
+        controller.recordStatistics(100_000, 100_000);
+
+        sendFor(Duration.ofMinutes(5), () -> random.nextDouble() >= 0.4);
+
+        assertThat(controller.getBytesPerSecond()).isLessThan(12_000);
     }
 
     @Test

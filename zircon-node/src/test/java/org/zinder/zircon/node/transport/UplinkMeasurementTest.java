@@ -2,10 +2,15 @@ package org.zinder.zircon.node.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.Arrays;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UplinkMeasurementTest {
     @Test
@@ -48,6 +53,52 @@ class UplinkMeasurementTest {
                         .map(index -> index * 1_000_000)
                         .toArray()))
                 .hasValue(8_000_000);
+    }
+
+    @Test
+    void congestionKeepsTheFirstSamplesAndReplacesTheDefaultWithTheirMedian() {
+        CapacitySamples samples = new CapacitySamples();
+        samples.add(138_000);
+        samples.restartMeasurement();
+        assertThat(samples.estimateBytesPerSecond())
+                .as("the report of one peer")
+                .isEmpty();
+
+        samples.add(179_000);
+        assertThat(samples.estimateBytesPerSecond()).hasValue(179_000);
+
+        samples.add(6_000_000);
+        samples.add(9_000_000);
+        assertThat(samples.estimateBytesPerSecond()).hasValue(UplinkEstimator.DEFAULT_BYTES_PER_SECOND);
+    }
+
+    @Test
+    void twoSamplesDoNotReplaceAMeasuredEstimate() {
+        CapacitySamples samples = new CapacitySamples();
+        IntStream.range(0, 4).forEach(_ -> samples.add(1_000_000));
+        samples.restartMeasurement();
+        samples.add(40_000);
+        samples.add(40_000);
+
+        assertThat(samples.estimateBytesPerSecond()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a starting node advertises the default rate while its busy peers report no train",
+            withExceptions = AssertionError.class)
+    void congestedNodeWithoutAnyReportAdvertisesLessThanTheDefault() {
+        EmbeddedChannel socket = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
+        DatagramPacer pacer = new DatagramPacer(
+                socket.pipeline().lastContext(), new TrafficMeter(), UplinkEstimator.DEFAULT_BYTES_PER_SECOND, false);
+        UplinkEstimator estimator = new UplinkEstimator(pacer, OptionalLong.empty());
+        long startNanos = System.nanoTime();
+
+        for (int second = 0; second < 60; second++) {
+            estimator.restartMeasurementIfDue(true, startNanos + TimeUnit.SECONDS.toNanos(second));
+        }
+
+        assertThat(estimator.getBytesPerSecond()).isLessThan(UplinkEstimator.DEFAULT_BYTES_PER_SECOND);
     }
 
     private static OptionalInt estimate(int... rates) {

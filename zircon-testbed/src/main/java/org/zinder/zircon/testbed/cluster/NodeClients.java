@@ -23,7 +23,10 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class NodeClients implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Longer than the 60 s after which a node answers an insert with retry-later. */
+    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(70);
+
     private static final JsonMapper MAPPER = new JsonMapper();
 
     private final HttpClient client = HttpClient.newBuilder()
