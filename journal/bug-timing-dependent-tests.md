@@ -1,4 +1,4 @@
-# Six tests of the transport depend on timing (open)
+# Six tests of the transport depended on timing
 
 **Found by** an independent test of the runtime, by reading, while it traced [an intermittent failure](bug-probes-counted-as-buffered.md).
 
@@ -10,9 +10,12 @@
 | No dial may time out, and no link close after a stall. | `AdmissionTest.peerAtItsLinkLimitIsRefusedWhileOthersConnect`, `LinkGroupTest.readersOfOneHostLeaveHalfOfTheInboundLinks` |
 | One dropped datagram changes the order of arrival across streams. | `QuicTransportTest.uplinkServesPrioritiesInOrderAndTunnelsInTurn`, `MessageFloodTest.lowerPriorityGetsItsShareOfASaturatedUplink`, `LinkGroupTest.readerLinksOfOneHostShareOneTurnOfTheUplink` |
 
-**Fix.** None was attempted. A seventh, `ProbeTimingTest`, was fixed together with that failure.
+**Fix.** The assertions are unchanged. The first three tests run on `StallFreeTicker`, a timer clock that advances by at most 10 ms in one
+iteration of the event loop. The other three exchange their datagrams through `LosslessPath` instead of the sockets. A stall of over 18 s
+still closes all links, as in every test of the transport. A seventh test, `ProbeTimingTest`, was fixed together with that failure.
 
-**Test.** None, because only a stalled host or a dropped datagram would show it.
+**Check.** With a stall of 6 s injected into a handshake, the first three failed before the change and pass after it. The other three
+passed both before and after with a fifth of the sockets' full datagrams dropped, so their dependence is known only from reading.
 
 `SessionBrowserTest.statusOfADisconnectedNodeReplacesSelectedText` failed once on a busy host. It waited for "Reachable", but its node on
 loopback reported "Behind a router". By reading, one late dial had caused that result, and a network of 16 nodes has no uncontacted node

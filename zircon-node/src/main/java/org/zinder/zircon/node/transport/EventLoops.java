@@ -3,6 +3,7 @@ package org.zinder.zircon.node.transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
@@ -17,10 +18,11 @@ public final class EventLoops {
     private EventLoops() {}
 
     public static EventLoopGroup createGroup(int threadCount, ThreadFactory threadFactory) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount,
-                threadFactory,
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, createIoHandlerFactory());
+    }
+
+    static IoHandlerFactory createIoHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     static Class<? extends DatagramChannel> getDatagramChannelType(EventLoop eventLoop) {

@@ -49,7 +49,7 @@ class AdmissionTest {
     private static final int FORGED_BYTES = 777;
     private static final List<Addressee> ANY_MEMBER_ONLY = List.of(Addressee.ANY_MEMBER);
 
-    private final TestNetwork network = new TestNetwork();
+    private final TestNetwork network = new TestNetwork(StallFreeTicker.startEventLoop());
 
     @AfterEach
     void closeNetwork() {

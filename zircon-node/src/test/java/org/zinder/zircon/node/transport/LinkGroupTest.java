@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinder.zircon.node.transport.TestNetwork.createFrame;
 import static org.zinder.zircon.node.transport.TestNetwork.take;
 
+import io.netty.channel.ChannelHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ class LinkGroupTest {
     private static final Message CHUNK = createFrame(1, 32_768);
     private static final int READER_LINK_COUNT = 16;
 
-    private final TestNetwork network = new TestNetwork();
+    private final TestNetwork network = new TestNetwork(StallFreeTicker.startEventLoop());
     private final List<LinkEnd> acceptedReaders = new ArrayList<>();
 
     @AfterEach
@@ -29,9 +30,10 @@ class LinkGroupTest {
 
     @Test
     void readerLinksOfOneHostShareOneTurnOfTheUplink() throws Exception {
-        Node victim = network.startNode(TestNetwork.ANY_PORT, TransportOptions.DEFAULTS.withUploadLimit(2_000_000));
-        List<LinkEnd> readers = connectReaders(victim);
-        LinkEnd volunteer = network.connect(network.startNode(), victim);
+        LosslessPath path = new LosslessPath();
+        Node victim = network.startLimitedNode(2_000_000, path);
+        List<LinkEnd> readers = connectReaders(victim, path);
+        LinkEnd volunteer = network.connect(network.startNode(path), victim);
         LinkEnd toVolunteer = take(victim.accepted());
         Message volunteerChunk = createFrame(2, 32_768);
 
@@ -101,10 +103,10 @@ class LinkGroupTest {
     }
 
     /** Returns the readers' ends, and adds the victim's to {@link #acceptedReaders}. */
-    private List<LinkEnd> connectReaders(Node victim) throws Exception {
+    private List<LinkEnd> connectReaders(Node victim, ChannelHandler... datagramHandlers) throws Exception {
         List<LinkEnd> readers = new ArrayList<>();
         while (readers.size() < READER_LINK_COUNT) {
-            readers.add(network.connect(network.startReader(), victim));
+            readers.add(network.connect(network.startReader(datagramHandlers), victim));
             acceptedReaders.add(take(victim.accepted()));
         }
         return readers;

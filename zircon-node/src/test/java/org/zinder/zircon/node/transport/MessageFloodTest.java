@@ -24,7 +24,6 @@ import org.zinder.zircon.node.transport.TestNetwork.Node;
 
 class MessageFloodTest {
     private static final Message CHUNK = createFrame(1, 32_768);
-    private static final TransportOptions LIMITED_UPLINK = TransportOptions.DEFAULTS.withUploadLimit(2_000_000);
 
     @Test
     void probesDoNotCountAsBufferedBytes() throws Exception {
@@ -98,8 +97,9 @@ class MessageFloodTest {
     @CsvSource({"FETCH, INSERT", "FETCH, REPAIR", "INSERT, REPAIR", "CONTROL, REPAIR"})
     void lowerPriorityGetsItsShareOfASaturatedUplink(TrafficClass higher, TrafficClass lower) throws Exception {
         try (TestNetwork network = new TestNetwork()) {
-            Node acceptor = network.startNode();
-            LinkEnd local = network.connect(network.startNode(TestNetwork.ANY_PORT, LIMITED_UPLINK), acceptor);
+            LosslessPath path = new LosslessPath();
+            Node acceptor = network.startNode(path);
+            LinkEnd local = network.connect(network.startLimitedNode(2_000_000, path), acceptor);
             Message deferred = createFrame(2, 32_768);
             network.run(() -> IntStream.range(0, 30).forEach(_ -> {
                 assertThat(local.link.send(CHUNK, higher)).isTrue();

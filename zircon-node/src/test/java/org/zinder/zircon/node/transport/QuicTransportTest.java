@@ -147,8 +147,9 @@ class QuicTransportTest {
 
     @Test
     void uplinkServesPrioritiesInOrderAndTunnelsInTurn() throws Exception {
-        Node acceptor = network.startNode();
-        Node sender = network.startNode(TestNetwork.ANY_PORT, TransportOptions.DEFAULTS.withUploadLimit(500_000));
+        LosslessPath path = new LosslessPath();
+        Node acceptor = network.startNode(path);
+        Node sender = network.startLimitedNode(500_000, path);
         LinkEnd local = network.connect(sender, acceptor);
         network.run(() -> {
             local.link.send(createFrame(6, CHUNK_BYTES), TrafficClass.REPAIR);

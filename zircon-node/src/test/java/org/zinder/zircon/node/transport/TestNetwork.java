@@ -75,6 +75,14 @@ final class TestNetwork implements AutoCloseable {
         return startNode(ANY_PORT, TransportOptions.DEFAULTS.withDatagramHandlers(List.of(datagramHandlers)));
     }
 
+    Node startLimitedNode(long uploadBytesPerSecond, ChannelHandler datagramHandler) throws Exception {
+        return startNode(
+                ANY_PORT,
+                TransportOptions.DEFAULTS
+                        .withUploadLimit(uploadBytesPerSecond)
+                        .withDatagramHandlers(List.of(datagramHandler)));
+    }
+
     Node startNode(InetSocketAddress address, TransportOptions options) throws Exception {
         return startNode(address, options, mintCredentials());
     }
