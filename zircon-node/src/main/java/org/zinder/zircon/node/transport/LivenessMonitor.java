@@ -1,9 +1,13 @@
 package org.zinder.zircon.node.transport;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.OutageDetector;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.Role;
 
 /** Sends the keepalives of all links from one timer, closes silent links, and detects that this process was stopped. */
 final class LivenessMonitor {
@@ -22,6 +26,7 @@ final class LivenessMonitor {
 
     private final ConnectionTable connections;
     private final OutageDetector outageDetector;
+    private final RebuildingLag rebuildingLag;
     private volatile long sweepNanos;
     private volatile OptionalLong resumeNanos = OptionalLong.empty();
     private long sweepWallMillis;
@@ -30,6 +35,7 @@ final class LivenessMonitor {
     LivenessMonitor(ConnectionTable connections, long nowNanos, long wallMillis) {
         this.connections = connections;
         this.outageDetector = new OutageDetector(nowNanos);
+        this.rebuildingLag = new RebuildingLag(nowNanos);
         this.sweepNanos = nowNanos;
         this.sweepWallMillis = wallMillis;
     }
@@ -37,6 +43,10 @@ final class LivenessMonitor {
     /** How late the recent sweeps ran at worst, which is how long a datagram may wait before it is read. */
     long getEventLoopLagNanos() {
         return eventLoopLagNanos;
+    }
+
+    long getRebuildingLagNanos(long nowNanos) {
+        return rebuildingLag.getLagNanos(nowNanos);
     }
 
     /** Thread-safe. A pause counts at once, because another thread may resume before the next sweep runs. */
@@ -64,6 +74,7 @@ final class LivenessMonitor {
 
         boolean isOutageSuspected = outageDetector.isOutageSuspected(nowNanos);
         int overdueLinkCount = 0;
+        Set<Member> silentMembers = new HashSet<>();
         for (Connection connection : connections.getConnections()) {
             if (!connection.isOpen()) {
                 continue;
@@ -78,10 +89,15 @@ final class LivenessMonitor {
                 connection.close("the peer stopped responding");
             } else if (liveness.needsProbe(nowNanos, isOutageSuspected)) {
                 overdueLinkCount += liveness.isOverdue(nowNanos) ? 1 : 0;
+                // One member may have many links, and readers come and go.
+                if (liveness.isOverdue(nowNanos) && connection.getRemoteMember().role() != Role.READER) {
+                    silentMembers.add(connection.getRemoteMember());
+                }
                 connection.sendKeepalive();
             }
             connection.refreshRoundTrip();
         }
+        rebuildingLag.recordSilentMembers(silentMembers.size(), nowNanos);
         outageDetector.setOverdueLinkCount(overdueLinkCount, nowNanos);
     }
 }

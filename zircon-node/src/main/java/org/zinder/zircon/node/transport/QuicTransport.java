@@ -153,7 +153,11 @@ public final class QuicTransport implements Transport, AutoCloseable {
 
     @Override
     public long getLagNanos() {
-        return Math.max(getEventLoopLagNanos(), congestionMonitor.getDelayNanos());
+        return Math.max(
+                getEventLoopLagNanos(),
+                Math.max(
+                        congestionMonitor.getDelayNanos(),
+                        linkContext.monitor().getRebuildingLagNanos(System.nanoTime())));
     }
 
     /** Thread-safe. */

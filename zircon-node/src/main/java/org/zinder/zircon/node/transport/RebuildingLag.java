@@ -1,0 +1,35 @@
+package org.zinder.zircon.node.transport;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The lag that a node assumes after a mass failure. All nodes then replace links and tunnels, which would fill the queues
+ * that they share before any of them has measured a lag. See {@code journal/bug-rebuilding-refuses-fetches.md}.
+ */
+final class RebuildingLag {
+    private static final int MIN_SILENT_MEMBER_COUNT = 3;
+
+    /** Just enough to count as an overload. */
+    private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    private static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+    /** A sudden end would start all waiting steps at once. */
+    private static final long DECREASE_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+    private long endNanos;
+
+    RebuildingLag(long nowNanos) {
+        endNanos = nowNanos;
+    }
+
+    void recordSilentMembers(int memberCount, long nowNanos) {
+        if (memberCount >= MIN_SILENT_MEMBER_COUNT) {
+            endNanos = nowNanos + HOLD_NANOS + DECREASE_NANOS;
+        }
+    }
+
+    long getLagNanos(long nowNanos) {
+        return MAX_LAG_NANOS * Math.clamp(endNanos - nowNanos, 0, DECREASE_NANOS) / DECREASE_NANOS;
+    }
+}
