@@ -4,11 +4,32 @@
 - **Symptom.** 40,040 nodes served 90 to 93% of their fetches within 5 s, and 300 nodes behind one queue 11%.
 - **Cause.** Replacement dials start together, and repeated lookups have no duplicate budget.
 - **Fix.** Partial. Lookups have a duplicate budget of their own. A node that has just lost three tunnels builds one in 6 s
-  while it has 4 free ones. Ring and storage links are still replaced at once.
-- **Result.** Still open. On 4 busy cores, 300 nodes served 65% within 5 s (just before b0ae27b), and 150 nodes 68% (9891064). Both
-  now recover, after about 30 s, although the larger run had a second dip at 50 s. In the smaller one the queue overflowed when the
+  while it has 4 free ones. [An assumed lag](#the-assumed-lag) came later.
+- **Result without that lag.** On 4 busy cores, 300 nodes served 65% within 5 s (just before b0ae27b), and 150 nodes 68% (9891064). Both
+  recovered, after about 30 s, although the larger run had a second dip at 50 s. In the smaller one the queue overflowed when the
   dead links closed, 5 to 10 s after the fault, and reroutes and retries then multiplied the fetches by seven. With twice the capacity,
   150 nodes served every fetch. The 40,040 nodes were not run again, so nothing is shown at that size.
 - **Tests.** `RouterTest.repeatedLookupsStayWithinTheDuplicateBudget`, and `MassFailureTest.replacementOfTunnelsIsSpreadOverTime`:
-  the busiest 5 s had 163 of 270 builds before, and 60 of 233 after. `replacementOfLinksIsSpreadOverTime` is expected to fail.
+  the busiest 5 s had 163 of 270 builds before, and 60 of 233 after. `replacementOfLinksIsSpreadOverTime` is expected to fail;
+  the simulator has no assumed lag.
 - **Cost.** For about a minute after a mass failure, a file starts with fewer tunnels.
+
+## The assumed lag
+
+The throttles for overload acted only once a node had measured a lag, and by then the shared queue was full. `RebuildingLag` starts them
+when three members are silent. These are single runs on 6 busy cores, of `reference` nodes that share 60 kB/s each and store 100 chunks.
+
+| Variant | Nodes | Fetches of the first minute within 5 s |
+|---|---|---|
+| 5974969f, twice | 100 | 60% and 66% |
+| Longer timeouts of hops and tunnels only | 100 | 74% |
+| Also slower tunnels and spares, and no duplicate lookups | 100 | 77% |
+| A lag of 60 ms while an outage is suspected | 100 | 76%: all for 30 s, and a collapse when the lag ended |
+| A lag of 60 ms for 45 s, which ends over another 45 s | 100 | 100%, and also in the next 40 s |
+| The same, started only by members other than readers (adopted) | 150 | 100% |
+
+**Test.** `RebuildingLagTest`.
+
+**Cost.** A ring link takes about 8 s meanwhile, also after a short partition, and decoys are postponed. On 50 nodes without a bottleneck,
+every insert succeeded with and without the lag. The slowest took 11 s instead of 7 after a crash, and 14 s instead of 9 in a partition
+of 25 s. From 20 to 60 s after that partition began, 13 of 83 absent keys got retry-later, against 4 of 70.
