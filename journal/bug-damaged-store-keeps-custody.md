@@ -21,6 +21,10 @@ custody are a majority, and five absent ones are too few for the veto.
 differs, the node votes only where at most one of its former fellow replicas is absent. Discarding its custody was rejected, since a network
 whose directories were all moved to another disk would then resolve no name.
 
+A second independent test found two faults in that fix. If the network had grown since the backup, the restored views lacked the newer holders, and
+five restored nodes denied a chunk. A copied store's custody is therefore no longer recent. And after all 20 directories were copied, one absent node
+stopped most names, since every holder counted as wiped. A copied node now allows one absent holder.
+
 **Fix for a corrupt record.** The store reports the key. The node lists it until it has stored the chunk, or compared its keys with all
 but one of the replicas of its recent views and of those that have not been in view since its start. The location is saved.
 The first fix counted only replicas that were out of view. A second independent test read the chunk right after the intact holders had
@@ -57,5 +61,6 @@ states the node count.
 - A node does not pass a corrupt key to its successors before it has restarted.
 
 **Tests.** `LostChunkStoreTest`, `StoreWatermarkTest`, `CorruptChunkDenialTest` and
-`DenialEvidenceTest.restoredHoldersDoNotDenyAChunkWhileItsIntactHoldersAreAbsent`. For the open case,
+`DenialEvidenceTest.restoredHoldersDoNotDenyAChunkWhileItsIntactHoldersAreAbsent`, `holdersThatAreRestoredAfterGrowth…` and
+`networkWorksAfterAllButOneOfItsStoresAreCopied`. For the open case,
 `holdersOnRolledBackFileSystemsDoNotDenyAChunkWhileItsIntactHoldersAreAbsent` is expected to fail.

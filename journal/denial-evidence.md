@@ -73,7 +73,7 @@ It is an argument, not a proof. These cases follow from reading, and only the fi
 - It assumes one liar at most, and not together with the loss of all but one honest predecessor.
 - Rosters are samples. A partition that follows the ring's order, or a nearly even partial one that outlasts the size test's
   memory and then becomes complete, may leave both sides with a quorum.
-- The veto takes the closest nodes for the replica set. Where those are full, the real holders are farther, and it may miss their absence.
+- The veto takes the closest nodes whose radius covers a key for its replica set. It ignores full nodes that hold it as a fallback.
 - A node learns that a new node is unreachable only after a survey, 11 s later.
 - A node count in a bulletin is the operator's statement that absent nodes are gone, and is trusted.
 - Nodes of 0.2.0 are trusted as that release trusted them, and keep [one vote](bug-late-adoption.md) when they are upgraded.

@@ -47,8 +47,9 @@ public record SavedEvidence(Roster roster, Custody custody) {
      * The nodes that could receive the inserts in {@code arcs} at one time.
      *
      * @param locationsByColor for each color, the locations of its nodes in clockwise order
+     * @param radiiByLocation the radii of the nodes that were full
      */
-    public record ViewSnapshot(List<Arc> arcs, List<List<Long>> locationsByColor) {}
+    public record ViewSnapshot(List<Arc> arcs, List<List<Long>> locationsByColor, Map<Long, Long> radiiByLocation) {}
 
     /** The evidence of a node that has saved none. With a {@code sizeHistory}, an earlier release has run it. */
     public static SavedEvidence createInitial(SizeHistory sizeHistory) {

@@ -62,7 +62,11 @@ final class Custody {
     Custody(RepairContext context, SavedEvidence.Custody saved) {
         this.context = context;
         this.heldArcs = ArcSet.of(saved.arcs());
-        this.recentArcs = ArcSet.of(saved.recentArcs());
+        long savedStoreId = saved.storeIds().ownId();
+        boolean isCopied = savedStoreId != StoreIds.UNKNOWN_ID
+                && savedStoreId != context.getStore().getStoreId();
+        // The network may have gone on since a backup, with replicas that its views lack.
+        this.recentArcs = isCopied ? ArcSet.EMPTY : ArcSet.of(saved.recentArcs());
         this.unconfirmedArcs = recentArcs;
         missingKeys.addLocations(saved.missingLocations());
         this.adopting = saved.adopting();
@@ -70,12 +74,10 @@ final class Custody {
         this.founding = context.views().getRosterPhase() == RosterPhase.FOUNDING;
         this.viewHistory = new ViewHistory(context, saved.recentViews());
         List<HolderGroup> groups = new ArrayList<>(saved.holderGroups());
-        long savedStoreId = saved.storeIds().ownId();
-        if (savedStoreId != StoreIds.UNKNOWN_ID
-                && savedStoreId != context.getStore().getStoreId()) {
+        if (isCopied) {
             groups.addAll(viewHistory.createGroupsForRestoredStore(heldArcs));
         }
-        this.forgottenKeys = new ForgottenKeys(groups, saved.storeIds().idsByHolderLocation());
+        this.forgottenKeys = new ForgottenKeys(groups, saved.storeIds().idsByHolderLocation(), isCopied);
     }
 
     RivalKeys getRivalKeys() {
@@ -263,9 +265,10 @@ final class Custody {
         return forgottenKeys.findUnseenArcs(addOwnLocation(comparedLocations)).without(getCurrentArcs());
     }
 
-    /** The arcs of which most of a recent replica set is neither this node nor among {@code comparedLocations}. */
+    /** The arcs for which {@code comparedLocations} lacks most of a recent replica set, or all holders of a forgotten key. */
     ArcSet findOrphanedArcs(Collection<Long> comparedLocations) {
-        return viewHistory.findOrphanedArcs(addOwnLocation(comparedLocations));
+        Set<Long> presentLocations = addOwnLocation(comparedLocations);
+        return viewHistory.findOrphanedArcs(presentLocations).union(forgottenKeys.findOrphanedArcs(presentLocations));
     }
 
     /** The arcs of which this node had custody until an outage, and in which every chunk has two compared holders. */

@@ -1,6 +1,7 @@
 package org.zinder.zircon.core.repair;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,14 +16,20 @@ import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
  * that sees the keys there ({@code no-false-not-found}).
  */
 final class ForgottenKeys {
+    /** A key must be seen at two holders, so a group with this count allows one absent node. */
+    static final int RESTORED_HOLDER_COUNT = 3;
+
     private final List<HolderGroup> groups;
+    private final int minHolderCount;
 
     /** The saved store ids of the holders that have advertised none since this node's start. */
     private final Map<Long, Long> uncheckedIdsByLocation;
 
     private final Map<Long, Long> checkedIdsByLocation = new HashMap<>(0);
 
-    ForgottenKeys(List<HolderGroup> saved, Map<Long, Long> storeIdsByLocation) {
+    /** If this node's store {@code isCopied}, the others' may have been moved with it, and one may be absent. */
+    ForgottenKeys(List<HolderGroup> saved, Map<Long, Long> storeIdsByLocation, boolean isCopied) {
+        this.minHolderCount = isCopied ? RESTORED_HOLDER_COUNT : 0;
         this.groups = new ArrayList<>(saved);
         this.uncheckedIdsByLocation = new HashMap<>(storeIdsByLocation);
     }
@@ -34,9 +41,10 @@ final class ForgottenKeys {
         }
         checkedIdsByLocation.put(location, storeId);
         if (savedId != storeId) {
-            groups.replaceAll(group -> group.holderLocations().contains(location)
-                    ? new HolderGroup(group.arc(), group.holderLocations(), Math.max(0, group.holderCount() - 1))
-                    : group);
+            groups.replaceAll(
+                    group -> group.holderLocations().contains(location) && group.holderCount() > minHolderCount
+                            ? new HolderGroup(group.arc(), group.holderLocations(), group.holderCount() - 1)
+                            : group);
         }
     }
 
@@ -80,6 +88,14 @@ final class ForgottenKeys {
                                 || isSeen(group.holderLocations(), group.holderCount(), checkedLocations))
                         || 2 * countAbsentNodes(group.holderLocations(), comparedLocations)
                                 > group.holderLocations().size())
+                .map(HolderGroup::arc)
+                .toList());
+    }
+
+    /** The arcs with keys of which no holder is among {@code comparedLocations}. */
+    ArcSet findOrphanedArcs(Set<Long> comparedLocations) {
+        return ArcSet.of(groups.stream()
+                .filter(group -> Collections.disjoint(group.holderLocations(), comparedLocations))
                 .map(HolderGroup::arc)
                 .toList());
     }

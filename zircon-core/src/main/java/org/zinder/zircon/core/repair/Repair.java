@@ -25,6 +25,9 @@ public final class Repair {
     /** Maintenance finds missed inserts, scrubs, and widens a range that has space again. */
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMinutes(20);
 
+    private static final long MIN_REPORT_SAVE_INTERVAL_NANOS =
+            Duration.ofSeconds(2).toNanos();
+
     private final RepairContext context;
     private final Runnable saveListener;
     private final Custody custody;
@@ -38,6 +41,8 @@ public final class Repair {
     private final Scrubber scrubber;
     private final ReconciliationScheduler scheduler;
     private final Alarm holdAlarm;
+    private final Alarm reportSaveAlarm;
+    private long nextReportSaveNanos;
     private NeighborView observedView;
     private boolean observedAuthoritative;
     private boolean observedIntact;
@@ -62,6 +67,8 @@ public final class Repair {
         this.handoff = new ReplicaHandoff(context, savedCustody.retainedExtent(), this::updateCustody);
         this.scrubber = new Scrubber(context, this::checkStoreFaults);
         this.scheduler = new ReconciliationScheduler(context, sync, puller, this::startReconciliation);
+        this.reportSaveAlarm = context.createAlarm(this::saveReportedKeys);
+        this.nextReportSaveNanos = context.getNanoTime();
         this.holdAlarm = context.createAlarm(this::onViewChanged);
         this.observedView = context.getView();
     }
@@ -147,8 +154,14 @@ public final class Repair {
             }
             if (custody.getHeldArcs().contains(location)) {
                 scheduler.onInsertMissed();
+                reportSaveAlarm.runWithin(Math.max(0, nextReportSaveNanos - context.getNanoTime()));
             }
         });
+    }
+
+    private void saveReportedKeys() {
+        nextReportSaveNanos = context.getNanoTime() + MIN_REPORT_SAVE_INTERVAL_NANOS;
+        updateCustody();
     }
 
     public void writeChunk(StampedChunk stampedChunk, Consumer<Boolean> callback) {

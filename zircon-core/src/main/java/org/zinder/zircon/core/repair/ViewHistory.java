@@ -2,7 +2,6 @@ package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +18,9 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
 import org.zinder.zircon.core.model.SavedEvidence.ViewSnapshot;
+import org.zinder.zircon.core.model.StorageRange;
 import org.zinder.zircon.core.placement.NeighborView;
+import org.zinder.zircon.core.placement.StorageNode;
 
 /**
  * The recent views in which the network could acknowledge inserts. If a replica set of one of them is absent, it may have
@@ -33,9 +34,6 @@ final class ViewHistory {
     private static final int MAX_VIEW_COUNT = 24;
     private static final int RESTORED_PART_COUNT = 16;
 
-    /** A key must be seen at two holders, so this allows one absent node. */
-    private static final int RESTORED_HOLDER_COUNT = 3;
-
     private final RepairContext context;
     private final List<ViewSnapshot> initialSnapshots;
 
@@ -46,12 +44,16 @@ final class ViewHistory {
     private long intactSinceNanos = Long.MAX_VALUE;
     private @Nullable NeighborView indexedView;
     private List<List<Long>> viewLocationsByColor = List.of();
+    private Map<Long, Long> viewRadiiByLocation = Map.of();
 
     /** {@code exposedArcs} are those in which this node could not reach all replicas, and so may have missed inserts. */
     private record Entry(ViewSnapshot snapshot, ArcSet exposedArcs, long createdAtNanos) {
         Entry intersect(ArcSet arcs) {
             List<Arc> remaining = ArcSet.of(snapshot.arcs()).intersect(arcs).listArcs();
-            return new Entry(new ViewSnapshot(remaining, snapshot.locationsByColor()), exposedArcs, createdAtNanos);
+            return new Entry(
+                    new ViewSnapshot(remaining, snapshot.locationsByColor(), snapshot.radiiByLocation()),
+                    exposedArcs,
+                    createdAtNanos);
         }
     }
 
@@ -123,10 +125,16 @@ final class ViewHistory {
                         part,
                         initialSnapshots.getLast().locationsByColor().stream()
                                 .flatMap(locations -> locations.stream()
-                                        .filter(location -> findClosestArc(locations, location, rankCount)
+                                        .filter(location -> ReplicaRanks.findArcs(
+                                                        locations,
+                                                        initialSnapshots
+                                                                .getLast()
+                                                                .radiiByLocation(),
+                                                        location,
+                                                        rankCount)
                                                 .overlaps(part)))
                                 .toList(),
-                        RESTORED_HOLDER_COUNT))
+                        ForgottenKeys.RESTORED_HOLDER_COUNT))
                 .toList();
     }
 
@@ -142,8 +150,8 @@ final class ViewHistory {
             List<ArcSet> absentArcs = snapshot.locationsByColor().stream()
                     .flatMap(locations -> locations.stream()
                             .filter(location -> !presentLocations.contains(location))
-                            .map(location ->
-                                    ArcSet.of(findClosestArc(locations, location, 2 * replicaCount / Color.COUNT))))
+                            .map(location -> ReplicaRanks.findArcs(
+                                    locations, snapshot.radiiByLocation(), location, 2 * replicaCount / Color.COUNT)))
                     .toList();
             knownArcs = knownArcs.union(ArcSet.of(snapshot.arcs()));
             depletedArcs = depletedArcs.union(
@@ -222,7 +230,9 @@ final class ViewHistory {
                         .toList())
                 .toList();
         ViewSnapshot snapshot = new ViewSnapshot(
-                List.of(context.getView().getNode(NeighborView.SELF_INDEX).arc()), locationsByColor);
+                List.of(context.getView().getNode(NeighborView.SELF_INDEX).arc()),
+                locationsByColor,
+                viewRadiiByLocation);
         return new Entry(
                 snapshot, ArcSet.findCoveredArcs(listAbsentReplicaArcs(snapshot, getViewLocations()), 1), nowNanos);
     }
@@ -252,13 +262,12 @@ final class ViewHistory {
                 if (presentLocations.contains(location)) {
                     continue;
                 }
-                Arc replicaArc = findClosestArc(locations, location, rankCount);
-                if (snapshot.arcs().stream().anyMatch(replicaArc::overlaps)) {
-                    Arc nearArc =
-                            findClosestArc(getViewLocationsByColor().get(color.getIndex()), location, 2 * rankCount);
-                    absentArcs.put(
-                            location,
-                            ArcSet.of(replicaArc).intersect(ArcSet.of(nearArc)).intersect(ArcSet.of(snapshot.arcs())));
+                ArcSet replicaArcs = ReplicaRanks.findArcs(locations, snapshot.radiiByLocation(), location, rankCount);
+                if (snapshot.arcs().stream().anyMatch(replicaArcs::overlaps)) {
+                    List<Long> viewLocations = getViewLocationsByColor().get(color.getIndex());
+                    ArcSet nearArcs =
+                            ReplicaRanks.findArcs(viewLocations, viewRadiiByLocation, location, 2 * rankCount);
+                    absentArcs.put(location, replicaArcs.intersect(nearArcs).intersect(ArcSet.of(snapshot.arcs())));
                 }
             }
         }
@@ -270,6 +279,11 @@ final class ViewHistory {
         NeighborView view = context.getView();
         if (view != indexedView) {
             indexedView = view;
+            viewRadiiByLocation = view.getAllNodes().stream()
+                    .mapToObj(view::getNode)
+                    .filter(node -> node.range().radius() != StorageRange.UNLIMITED_RADIUS)
+                    .collect(Collectors.toMap(
+                            StorageNode::location, node -> node.range().radius(), Math::min));
             viewLocationsByColor = Color.ALL.stream()
                     .map(color -> view.listLocations(view.getNodes(ColorSet.of(color))).stream()
                             .sorted()
@@ -277,20 +291,5 @@ final class ViewHistory {
                     .toList();
         }
         return viewLocationsByColor;
-    }
-
-    /** The arc in which {@code location} is closer than all but {@code rankCount} - 1 of the other sorted locations. */
-    private static Arc findClosestArc(List<Long> locations, long location, int rankCount) {
-        int searchResult = Collections.binarySearch(locations, location);
-        int index = searchResult >= 0 ? searchResult : -searchResult - 1;
-        int ownCount = searchResult >= 0 ? 1 : 0;
-        int count = locations.size();
-        if (count - ownCount < rankCount) {
-            return Arc.WHOLE_RING;
-        }
-        return Arc.around(
-                location,
-                (location - locations.get(Math.floorMod(index - rankCount, count))) >>> 1,
-                (locations.get((index + ownCount + rankCount - 1) % count) - location) >>> 1);
     }
 }

@@ -41,7 +41,7 @@ class ForgottenKeysTest {
             listedKeys.addKey(new ChunkKey(index, 0, 0, 0), holders, true);
             holdersByLocation.put((long) index, view.listLocations(holders));
         }
-        ForgottenKeys forgottenKeys = new ForgottenKeys(listedKeys.listHolderGroups(), Map.of());
+        ForgottenKeys forgottenKeys = new ForgottenKeys(listedKeys.listHolderGroups(), Map.of(), false);
 
         assertThat(forgottenKeys.listGroups()).hasSizeLessThanOrEqualTo(512);
         assertThat(forgottenKeys.findUnseenArcs(selectAllExcept(List.of(5L, 10L, 15L, 20L, 25L, 30L, 35L, 40L, 45L))))

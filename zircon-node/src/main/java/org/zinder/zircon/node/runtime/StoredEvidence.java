@@ -3,6 +3,7 @@ package org.zinder.zircon.node.runtime;
 import static org.zinder.zircon.node.runtime.FileStateStore.requireNonNegative;
 
 import java.util.List;
+import java.util.Map;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Extent;
@@ -90,9 +91,12 @@ record StoredEvidence(
         }
     }
 
-    record StoredView(List<StoredArc> arcs, List<List<Long>> locationsByColor) {
+    record StoredView(List<StoredArc> arcs, List<List<Long>> locationsByColor, Map<Long, Long> radiiByLocation) {
         static StoredView from(SavedEvidence.ViewSnapshot snapshot) {
-            return new StoredView(snapshot.arcs().stream().map(StoredArc::from).toList(), snapshot.locationsByColor());
+            return new StoredView(
+                    snapshot.arcs().stream().map(StoredArc::from).toList(),
+                    snapshot.locationsByColor(),
+                    snapshot.radiiByLocation());
         }
 
         SavedEvidence.ViewSnapshot toViewSnapshot() {
@@ -100,8 +104,11 @@ record StoredEvidence(
                 throw new IllegalArgumentException(
                         "locationsByColor must have 4 elements, got " + locationsByColor.size());
             }
+            if (radiiByLocation.values().stream().anyMatch(radius -> radius < 0)) {
+                throw new IllegalArgumentException("radiiByLocation must have no negative radius");
+            }
             return new SavedEvidence.ViewSnapshot(
-                    arcs.stream().map(StoredArc::toArc).toList(), locationsByColor);
+                    arcs.stream().map(StoredArc::toArc).toList(), locationsByColor, radiiByLocation);
         }
     }
 }

@@ -57,7 +57,7 @@ class LostChunkStoreTest {
                     Extent.NONE,
                     false,
                     List.of(new SavedEvidence.ViewSnapshot(
-                            ARCS, List.of(List.of(1L), List.of(), List.of(), List.of()))),
+                            ARCS, List.of(List.of(1L), List.of(), List.of(), List.of()), Map.of())),
                     SavedEvidence.StoreIds.UNKNOWN));
 
     private DatagramSocket silentSeed;

@@ -44,7 +44,9 @@ class StoredEvidenceTest {
                         new Extent(3, 4),
                         true,
                         List.of(new SavedEvidence.ViewSnapshot(
-                                List.of(new Arc(5, 6)), List.of(List.of(1L, -2L), List.of(), List.of(), List.of(3L)))),
+                                List.of(new Arc(5, 6)),
+                                List.of(List.of(1L, -2L), List.of(), List.of(), List.of(3L)),
+                                Map.of(3L, 9L))),
                         new SavedEvidence.StoreIds(6, Map.of(-4L, 7L))));
         Path file = directory.resolve("state.json");
 
@@ -57,8 +59,17 @@ class StoredEvidenceTest {
 
         Files.writeString(
                 file,
-                Files.readString(file).replace(",\"storeIds\":{\"ownId\":6,\"idsByHolderLocation\":{\"-4\":7}}", ""));
+                Files.readString(file)
+                        .replace(",\"radiiByLocation\":{\"3\":9}", "")
+                        .replace(",\"storeIds\":{\"ownId\":6,\"idsByHolderLocation\":{\"-4\":7}}", ""));
         assertThat(FileStateStore.readState(file).evidence().custody().storeIds())
                 .isEqualTo(SavedEvidence.StoreIds.UNKNOWN);
+        assertThat(FileStateStore.readState(file)
+                        .evidence()
+                        .custody()
+                        .recentViews()
+                        .getFirst()
+                        .radiiByLocation())
+                .isEmpty();
     }
 }

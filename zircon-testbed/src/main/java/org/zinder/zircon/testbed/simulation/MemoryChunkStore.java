@@ -135,7 +135,7 @@ public final class MemoryChunkStore implements ChunkStore {
 
     /** Fault: all chunks are lost. */
     public void wipeChunks() {
-        storeId++;
+        changeStoreId();
         locations = new long[0];
         chunks = new StampedChunk[0];
         corruptKeys.clear();
@@ -193,6 +193,11 @@ public final class MemoryChunkStore implements ChunkStore {
             visitKeys(arc, chunkCount, accumulator::addKey);
             callback.accept(accumulator.getSummaries());
         });
+    }
+
+    /** Stands for the replacement of the store by a complete copy. */
+    public void changeStoreId() {
+        storeId++;
     }
 
     @Override

@@ -7,11 +7,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession;
@@ -465,6 +468,101 @@ class DenialEvidenceTest {
     @ExpectedToFail(value = "the rollback of a file system keeps the store id", withExceptions = AssertionError.class)
     void holdersOnRolledBackFileSystemsDoNotDenyAChunkWhileItsIntactHoldersAreAbsent() {
         assertRestoredHoldersCauseNoDenial(MemoryChunkStore::removeChunk);
+    }
+
+    @Test
+    void holdersThatAreRestoredAfterGrowthDoNotDenyAChunkWhileTheNewerHoldersAreAbsent() {
+        try (Archive archive = createArchive(16)) {
+            SimulatedNetwork network = archive.network;
+            Map<SimulatedNode, SavedState> backups = network.getNodes().stream()
+                    .collect(Collectors.toMap(
+                            node -> node,
+                            node -> Objects.requireNonNull(node.getStateStore().load())));
+            network.addNodes(12, Role.PUBLISHER);
+            network.runFor(SETTLE_TIME.multipliedBy(2));
+            Chunk chunk = Stream.generate(archive::createChunk)
+                    .limit(1000)
+                    .filter(candidate -> archive.listReplicaSet(candidate.getKey()).stream()
+                                    .filter(backups::containsKey)
+                                    .count()
+                            == 7)
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(network.insert(archive.drawNode(), chunk)).isTrue();
+            archive.keys.add(chunk.getKey());
+            List<SimulatedNode> holders = archive.listHolders(chunk.getKey());
+            network.getNodes().forEach(SimulatedNode::stop);
+            for (SimulatedNode node : network.getNodes()) {
+                if (!holders.contains(node)) {
+                    node.start();
+                } else if (backups.get(node) instanceof SavedState backup) {
+                    node.wipeDisk();
+                    node.getStateStore().save(backup);
+                    node.start();
+                }
+            }
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 60)).doesNotContain(FetchResult.NOT_FOUND);
+        }
+    }
+
+    @Test
+    void networkWorksAfterAllButOneOfItsStoresAreCopied() {
+        try (Archive archive = createArchive(20)) {
+            for (int index = 0; index < 40; index++) {
+                StampedChunk chunk = SimulatedCryptography.stampChunk(archive.createChunk());
+                List<SimulatedNode> holders = new ArrayList<>(archive.listClosestNodes(chunk.getKey(), 4));
+                holders.removeAll(archive.listClosestNodes(chunk.getKey(), 1));
+                holders.forEach(node -> node.getChunkStore().putChunk(chunk));
+            }
+            List<SimulatedNode> nodes = archive.network.getNodes();
+            nodes.forEach(SimulatedNode::restart);
+            archive.network.runFor(SETTLE_TIME);
+            nodes.forEach(SimulatedNode::stop);
+            nodes.forEach(node -> node.getChunkStore().changeStoreId());
+            nodes.subList(0, 19).forEach(SimulatedNode::start);
+            archive.network.runFor(SETTLE_TIME);
+
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    /** A node with a few slots narrows its radius. One with none stays in the replica set, and refuses the chunk. */
+    @ParameterizedTest
+    @CsvSource({"10, 0", "0, 0", "0, 120"})
+    void formerCustodiansDoNotDenyAChunkWhoseAbsentHoldersAreBeyondFullNodes(int slotCount, int outageDelaySeconds) {
+        try (Archive archive = new Archive(1, 48, SimulatedNetwork::useSingleShard)) {
+            SimulatedNetwork network = archive.network;
+            Chunk chunk = archive.createChunk();
+            archive.preloadChunks(40);
+            for (SimulatedNode node : archive.listClosestNodes(chunk.getKey(), 2)) {
+                for (long index = 0; index < 2L * slotCount; index++) {
+                    ChunkKey key = new ChunkKey(node.getMember().getLocation() + (index << 48), 0, 0, 0);
+                    archive.listReplicaSet(key)
+                            .forEach(replica -> replica.getChunkStore()
+                                    .putChunk(SimulatedCryptography.stampChunk(new SimulatedChunk(key))));
+                }
+                node.getChunkStore().setCapacityBytes(1 + (long) slotCount * Chunk.SIZE_BYTES);
+                node.restart();
+            }
+            network.runFor(SETTLE_TIME.multipliedBy(2));
+            List<SimulatedNode> replicas = new ArrayList<>(archive.listClosestNodes(chunk.getKey(), 4));
+            replicas.removeAll(archive.listClosestNodes(chunk.getKey(), 2));
+            replicas.forEach(SimulatedNode::stop);
+            network.runFor(SETTLE_TIME);
+            assertThat(network.insert(archive.drawNode(), chunk)).isTrue();
+            archive.keys.add(chunk.getKey());
+            network.runFor(Duration.ofSeconds(outageDelaySeconds));
+            List<SimulatedNode> holders = archive.listHolders(chunk.getKey());
+            network.getRunningNodes().forEach(SimulatedNode::crash);
+            network.getNodes().stream().filter(node -> !holders.contains(node)).forEach(SimulatedNode::start);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 60)).doesNotContain(FetchResult.NOT_FOUND);
+
+            holders.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
     }
 
     private static void assertRestoredHoldersCauseNoDenial(BiConsumer<MemoryChunkStore, ChunkKey> restoreBackup) {
