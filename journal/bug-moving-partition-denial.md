@@ -16,4 +16,4 @@ a fifth takes six in about 2% of the ring (computed).
 **Limit.** A report is not saved until its receiver has custody. It also misses successors that were cut off together with the replicas.
 
 **Tests.** `SilentReplicaTest.replicasThatMissedAnInsertDoNotHideItAfterItsHoldersAreCutOff` and `keyIsListedOnlyAfterTwoNeighborsHaveReportedIt`.
-The first replaces the replay of seed 363, which the new messages' timing made pass even with the reports turned off.
+Seed 363 stays in `RandomFaultTest`, but the new messages' timing made it pass even with the reports turned off.

@@ -24,4 +24,4 @@ coordinates, and the returned nodes deny. Each node now advertises where it take
 
 **Tests.** `NameTest.twoColorsThatMissedAnEditionDoNotOutvoteTheThird` places the copies as that partition would.
 `SilentReplicaTest.nodesThatTakeThemselvesForReplicasDoNotDenyAnInsertThatOmittedThem` inserts during the partition, and probes every node.
-It replaces an expected failure that wrote to the disks directly, and so bypassed the insert.
+`twoColorsThatAnInsertOmittedDoNotOutvoteAThirdThatRefuses` resolves a name there. It replaces an expected failure that wrote to the disks directly, and so bypassed the insert.

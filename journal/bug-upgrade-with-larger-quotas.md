@@ -17,6 +17,7 @@ a reconciliation takes for a lie. It now has one key, whose handoff it blocks.
 **Cost.** In a network of over 33 nodes, an upgraded node is `ready` up to 7 minutes later. One with distant keys holds up to 768 more links until it
 has handed them off.
 
-**Limit.** A holder that is still offline after that time cannot be missed, since 0.2.0 saved nothing about it.
+**Limit.** A holder that is still offline after that time cannot be missed, since 0.2.0 saved nothing about it. By reading, a second restart
+after the first 35 s ends the wait, and a node that joins during it does not wait.
 
 **Test.** `DenialEvidenceTest.upgradeCausesNoDenialOfChunksOnDistantHolders` fails without either part of the fix.

@@ -24,7 +24,7 @@ final class SpaceEstimator {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
 
     /** A sample is repeated early when the local store has changed by this share since the last one. */
-    private static final double SIGNIFICANT_CHANGE = 0.1;
+    private static final double SIGNIFICANT_CHANGE = 0.02;
 
     /** The extreme claims are clamped to the next ones, which needs this many. */
     private static final int MIN_SAMPLE_SIZE = 3;

@@ -42,11 +42,10 @@ import org.zinder.zircon.testbed.simulation.TrafficStatistics;
 
 /** Names on a simulated network, with real signatures. */
 class NameTest {
-    private static final NameKey KEY = NameKey.generate(new Random(1));
-    private static final ChunkKey FIRST_SERIES_KEY =
-            new NameCipher(KEY.getLink()).getSeriesKey(new Series(Kind.EDITIONS, 0));
+    static final NameKey KEY = NameKey.generate(new Random(1));
+    static final ChunkKey FIRST_SERIES_KEY = new NameCipher(KEY.getLink()).getSeriesKey(new Series(Kind.EDITIONS, 0));
 
-    private static final Interceptor REFUSING_INTERCEPTOR = new Interceptor() {
+    static final Interceptor REFUSING_INTERCEPTOR = new Interceptor() {
         @Override
         public Message onSend(Link link, Message message) {
             return message instanceof Message.Response(int requestId, FetchResult.Found(SignedChunk _))
@@ -55,7 +54,7 @@ class NameTest {
         }
     };
 
-    private static FileLink createContent(Archive archive) {
+    static FileLink createContent(Archive archive) {
         return new FileLink(archive.createChunk().getKey(), new FileKey(0, 0, 0, 0));
     }
 
@@ -75,7 +74,7 @@ class NameTest {
     }
 
     /** Starts a resolve without a known edition at each of {@code readers}, once a second, and returns all results. */
-    private static List<NameResult> resolveName(Archive archive, List<SimulatedNode> readers, int secondCount) {
+    static List<NameResult> resolveName(Archive archive, List<SimulatedNode> readers, int secondCount) {
         List<NameResult> results = new ArrayList<>();
         for (int second = 0; second < secondCount; second++) {
             for (SimulatedNode reader : readers) {

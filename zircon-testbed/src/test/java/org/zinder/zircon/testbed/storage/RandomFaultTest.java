@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.zinder.zircon.core.model.Chunk;
@@ -63,6 +64,11 @@ class RandomFaultTest {
                     .isEmpty();
             assertThat(refusals).as("seed %d: %s", seed, schedule.log).isEmpty();
         }
+    }
+
+    @Test
+    void partitionThatMovesToTheHoldersOfANewChunkCausesNoDenial() {
+        noScheduleDeniesSavedDataAndTheNetworkRecovers(363);
     }
 
     private static final class Schedule {

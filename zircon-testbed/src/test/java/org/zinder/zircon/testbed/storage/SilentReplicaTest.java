@@ -34,6 +34,10 @@ import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.SignedChunk;
+import org.zinder.zircon.core.name.Edition;
+import org.zinder.zircon.core.name.NameRecord;
+import org.zinder.zircon.core.name.NameResult;
+import org.zinder.zircon.core.name.Series.Kind;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
@@ -160,19 +164,41 @@ class SilentReplicaTest {
      * While a partition heals in stages, two colors have both their replicas and substitutes that take those for crashed.
      * The filter extends the minutes until the substitutes next ask for contacts.
      */
+    private List<SimulatedNode> cutOffReplicasFromSubstitutes(Archive archive, ChunkKey key) {
+        List<SimulatedNode> replicas = listFaultyReplicas(archive, key);
+        List<SimulatedNode> bridges = archive.network.getNodes().stream()
+                .filter(node -> !FAULTY_COLORS.contains(node.getMember().color()))
+                .toList();
+        archive.network.getNodes().stream()
+                .filter(node -> !bridges.contains(node) && !replicas.contains(node))
+                .forEach(node -> getTap(node).setInterceptor(createContactFilter(replicas)));
+        archive.network.partition(replicas, PartitionDirection.BOTH, bridges);
+        archive.network.runFor(Duration.ofMinutes(1));
+        return bridges;
+    }
+
+    @Test
+    void twoColorsThatAnInsertOmittedDoNotOutvoteAThirdThatRefuses() {
+        try (Archive archive = createArchive(32)) {
+            List<SimulatedNode> bridges = cutOffReplicasFromSubstitutes(archive, NameTest.FIRST_SERIES_KEY);
+            bridges.forEach(node -> getTap(node).setInterceptor(NameTest.REFUSING_INTERCEPTOR));
+
+            for (int number = 1; number <= 6; number++) {
+                NameRecord record = new NameRecord(new Edition(number, NameTest.createContent(archive)), 0);
+                assertThat(archive.network.insert(bridges.getFirst(), NameTest.KEY.signRecord(Kind.EDITIONS, record)))
+                        .isTrue();
+
+                assertThat(NameTest.resolveName(archive, archive.network.getNodes(), 1))
+                        .isSubsetOf(new NameResult.Success(record), NameResult.Failure.RETRY_LATER);
+            }
+        }
+    }
+
     @Test
     void nodesThatTakeThemselvesForReplicasDoNotDenyAnInsertThatOmittedThem() {
         try (Archive archive = createArchive(32)) {
             ChunkKey firstKey = archive.createChunk().getKey();
-            List<SimulatedNode> replicas = listFaultyReplicas(archive, firstKey);
-            List<SimulatedNode> bridges = archive.network.getNodes().stream()
-                    .filter(node -> !FAULTY_COLORS.contains(node.getMember().color()))
-                    .toList();
-            archive.network.getNodes().stream()
-                    .filter(node -> !bridges.contains(node) && !replicas.contains(node))
-                    .forEach(node -> getTap(node).setInterceptor(createContactFilter(replicas)));
-            archive.network.partition(replicas, PartitionDirection.BOTH, bridges);
-            archive.network.runFor(Duration.ofMinutes(1));
+            List<SimulatedNode> bridges = cutOffReplicasFromSubstitutes(archive, firstKey);
 
             for (int index = 0; index < 8; index++) {
                 ChunkKey key = new ChunkKey(firstKey.word0() + index, 0, 0, 0);
