@@ -1,21 +1,26 @@
-# Some keys stay one copy short (open)
+# Some keys stay below 12 copies (open)
 
 **Found by** the simulations of [lying neighbors](../docs/storage.md#one-lying-neighbor) and of [unequal quotas](unequal-quotas.md).
+Three related bugs are fixed: [a node that never pulls](bug-selected-node-never-pulls.md),
+[blocked inserts](bug-false-confirmation-blocks-inserts.md) and [scrubbing after a restart](bug-restart-ends-scrub.md).
 
-| Symptom | Cause | Possible fix, not attempted |
-|---|---|---|
-| An acknowledged insert has 11 copies | `Stored` is a claim without a proof. | Read the copy back. A replica could still delete it afterwards. |
-| Keys stay at 11 copies beside a node that advertises space and never pulls | All neighbors select that node, and none has a timeout for it. | Exclude a selected node that has not pulled for two reconciliations. |
-| Under churn, 37 of 40,000 keys were short for over two hours | Unknown | |
-| A node that restarts often scrubs only part of its store in 30 days | The cursor starts at a random key. | Save the cursor. |
+## A replica that keeps claiming a copy
 
-**Tests.** `LyingNeighborTest.acknowledgedInsertHasKCopiesAlthoughAReplicaLies` and `keysAreRepairedAlthoughTheSelectedNodeNeverPulls` are
-expected to fail. So is `ScrubRestartTest`, in which as many reads as the store has chunks missed 200 of 433. The third row has no
-test, since it took hours of simulated churn among 1,000 nodes or more.
+**Cause.** `Stored` and a listed key are claims. No proof of possession helps: the liar can read the chunk from another holder whenever
+it is asked. Only a 13th copy gives 12 honest ones.
 
-An earlier form of the first test passed, because its liar did not repeat its claim
-when the client counted the copies, so those inserts were never acknowledged.
+**Tried.** With an extra copy on every insert, the test passes. That takes a twelfth more disk and upload, and lasts only until a holder
+leaves, since repair and eviction also count 12 claims. It amounts to a replica count of 13, of which a liar again leaves 12. It was dropped.
 
-That is a further open bug: such a liar blocked 25 of 30 inserts among 20 simulated nodes, since each round selects it again. A repeated
-insert would have to ask for an extra copy, which the protocol cannot express.
-`insertSucceedsAlthoughAReplicaClaimsACopyAndThenDeniesIt` is expected to fail.
+**Test.** `LyingNeighborTest.acknowledgedInsertHasKCopiesAlthoughAReplicaLies` is expected to fail.
+
+## Churn
+
+**How it shows.** 24 nodes stored 15 GB each, and 15% of them were replaced each hour. 27 of 300 keys were short for all of two hours,
+and none had fewer than 8 copies at the end.
+
+**Cause.** In that run, the upload limit: the 18 remaining first nodes each sent 360 to 460 kB/s of repair throughout. Keys with the
+fewest copies go first, so the last copies wait. [Another order](unequal-quotas.md) did not help, and a higher limit would break the
+promise that repair takes a fifth of an uplink.
+
+**Test.** `RepairTest.noKeyStaysShortForTwoHoursOfChurn` is expected to fail.

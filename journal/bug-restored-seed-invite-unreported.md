@@ -8,4 +8,6 @@
 
 **Fix.** Each seed whose identity differs from the previous bulletin's is reported, with its file.
 
-**Test.** `BulletinIssuerTest.restoredInviteThatReplacesARevokedSeedIsReported`.
+**Still open.** The restored file still overrides the bulletin, since copying an invite over it is the documented way to change a seed's invite.
+
+**Tests.** `BulletinIssuerTest.restoredInviteThatReplacesARevokedSeedIsReported`. `restoredSeedFileDoesNotOverrideTheBulletin` is expected to fail.

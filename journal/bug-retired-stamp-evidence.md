@@ -22,6 +22,16 @@ stores of 0.1.0 and 0.2.0 hold only the chunk and its stamp. So all nodes have t
 lets one member fill the network's disks. The same argument for two holders shows that a rule which repairs from n copies admits what n
 members make up. Only n is free: 2 is the lowest that stops one member, and each higher value abandons more saved chunks.
 
+Two changes were built and simulated. Each fixed one gap and opened a worse one:
+
+| Change | Passes | Then fails |
+|---|---|---|
+| A pull accepts a retired stamp from a sole holder. | `lastCopyIsRepairedWithoutAnyWitness` | `oneMemberGetsNothingNewStoredByInsertPullOrHandoff` |
+| A node that would deny the key refuses a retired stamp. | `twoMembersGetNothingNewStored` | `twoDistantHoldersWithoutALinkCombineTheirProofs` |
+
+A small budget of sole copies would bound the disk space, but not the harm. Three chunks make an edition, so a revoked publisher with a
+name's key and any invite could still replace that name's content.
+
 For future chunks, a second member's signature could be stored with each copy. That needs a new slot format and a signature per copy, and was not built.
 
 **Tests.** `RetiredStampTest.lastCopyIsRepairedWithoutAnyWitness` and `twoMembersGetNothingNewStored` are expected to fail.

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.membership.Bulletin;
@@ -65,14 +66,31 @@ class BulletinIssuerTest {
 
     @Test
     void restoredInviteThatReplacesARevokedSeedIsReported() throws IOException {
+        assertThat(revokeInvite(replaceAndRestoreSeedInvite()).seedInvites()).containsOnlyKeys(FIRST_SEED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restored seed file looks like one that the operator has copied",
+            withExceptions = AssertionError.class)
+    void restoredSeedFileDoesNotOverrideTheBulletin() throws IOException {
+        Seed.Identity identity =
+                Seed.Identity.of(Invite.read(replaceAndRestoreSeedInvite()).getMember());
+
+        Result result = issueBulletin(Changes.ofRevocations(List.of()));
+
+        assertThat(result.bulletin().content().seeds()).containsExactly(new Seed(FIRST_SEED, identity));
+    }
+
+    /** Returns the file of the invite that the bulletin names. */
+    private Path replaceAndRestoreSeedInvite() throws IOException {
         Path seedFile = new SeedInvites(Authority.load(directory), directory).getFile(FIRST_SEED);
         Invite backup = Invite.read(seedFile);
         Path laterFile = registry.createInvites(Role.VOLUNTEER, 1, "", null).getFirst();
         Invite.read(laterFile).write(seedFile);
         issueBulletin(Changes.ofRevocations(List.of()));
         backup.write(seedFile);
-
-        assertThat(revokeInvite(laterFile).seedInvites()).containsEntry(FIRST_SEED, seedFile);
+        return laterFile;
     }
 
     @Test

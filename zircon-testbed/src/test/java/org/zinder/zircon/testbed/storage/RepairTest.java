@@ -43,6 +43,29 @@ class RepairTest {
         }
     }
 
+    /** 24 nodes store 15 GB each, and 15% of them are replaced each hour. */
+    @Test
+    @ExpectedToFail(
+            value = "churn removes copies faster than the upload limit replaces them",
+            withExceptions = AssertionError.class)
+    void noKeyStaysShortForTwoHoursOfChurn() {
+        try (Archive archive = new Archive(1, 24, network -> network.setChunkCostFunction(_ -> 100_000_000))) {
+            archive.preloadChunks(300);
+            Set<ChunkKey> shortKeys = new HashSet<>(archive.keys);
+
+            for (int minute = 0; minute < 120; minute++) {
+                if (minute % 17 == 0) {
+                    archive.drawNode().crash();
+                    archive.network.addNode(Role.VOLUNTEER);
+                }
+                archive.network.runFor(Duration.ofMinutes(1));
+                shortKeys.removeIf(key -> archive.listHolders(key).size() >= Archive.REPLICA_COUNT);
+            }
+
+            assertThat(shortKeys).isEmpty();
+        }
+    }
+
     @Test
     void replicaCountIsRestoredAfterTheLossOfAFifth() {
         try (Archive archive = new Archive(1, 100)) {
