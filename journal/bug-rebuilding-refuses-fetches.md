@@ -28,6 +28,8 @@ when three members are silent. These are single runs on 6 busy cores, of `refere
 | A lag of 60 ms for 45 s, which ends over another 45 s | 100 | 100%, and also in the next 40 s |
 | The same, started only by members other than readers (adopted) | 150 | 100% |
 
+Nothing is shown at 300 nodes, which saturate 6 cores. 5974969f served 58% there. The fix served 21%, while 300 more nodes started on those cores.
+
 **Test.** `RebuildingLagTest`.
 
 **Cost.** A ring link takes about 8 s meanwhile, also after a short partition, and decoys are postponed. On 50 nodes without a bottleneck,

@@ -6,3 +6,5 @@
   The timer of a delayed close added a tunnel to `TunnelPool.draining` even if it had broken meanwhile, and only a close removes one.
 - **Fix.** A finished renewal drops its old connection, and the timer skips a closed tunnel. There is no cost.
 - **Tests.** `LinkRenewalTest.replacedConnectionsBecomeUnreachable` and `TunnelRetentionTest`.
+- **A later check.** At 5974969f, a class histogram showed 8 channels for 3 links after 4 hours, twice. In a heap dump only the 3 open
+  ones were strongly reachable. Its 3 closed ones waited for a finalizer of Netty.
