@@ -61,6 +61,6 @@ states the node count.
 - A node does not pass a corrupt key to its successors before it has restarted.
 
 **Tests.** `LostChunkStoreTest`, `StoreWatermarkTest`, `CorruptChunkDenialTest` and
-`DenialEvidenceTest.restoredHoldersDoNotDenyAChunkWhileItsIntactHoldersAreAbsent`, `holdersThatAreRestoredAfterGrowth…` and
+`StoreEvidenceTest.restoredHoldersDoNotDenyAChunkWhileItsIntactHoldersAreAbsent`, `holdersThatAreRestoredAfterGrowth…` and
 `networkWorksAfterAllButOneOfItsStoresAreCopied`. For the open case,
 `holdersOnRolledBackFileSystemsDoNotDenyAChunkWhileItsIntactHoldersAreAbsent` is expected to fail.

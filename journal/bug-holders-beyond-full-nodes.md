@@ -14,4 +14,4 @@ withheld their own votes, and now veto while all its holders are absent.
 
 **Cost.** Up to one more write of `state.json` in 2 s, while inserts omit the node.
 
-**Test.** Each of the three cases of `DenialEvidenceTest.formerCustodiansDoNotDenyAChunkWhoseAbsentHoldersAreBeyondFullNodes` fails without its part of the fix.
+**Test.** Each of the three cases of `StoreEvidenceTest.formerCustodiansDoNotDenyAChunkWhoseAbsentHoldersAreBeyondFullNodes` fails without its part of the fix.

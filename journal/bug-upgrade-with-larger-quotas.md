@@ -20,4 +20,4 @@ has handed them off.
 **Limit.** A holder that is still offline after that time cannot be missed, since 0.2.0 saved nothing about it. By reading, a second restart
 after the first 35 s ends the wait, and a node that joins during it does not wait.
 
-**Test.** `DenialEvidenceTest.upgradeCausesNoDenialOfChunksOnDistantHolders` fails without either part of the fix.
+**Test.** `StoreEvidenceTest.upgradeCausesNoDenialOfChunksOnDistantHolders` fails without either part of the fix.
