@@ -11,6 +11,8 @@ lower rank ended the listing of the higher one.
 **Fix.** A node that sees both remembers the higher key and its holders. It answers `LISTED` to a query with a lower rank, and passes that step on only to
 a node that has compared two holders. A publisher also refuses a base that ranks below its number's receipt, which has other holders.
 
+A second independent test found that a stated node count made nodes forget these keys. They now forget only those whose holders are out of view.
+
 Checking the receipt in every resolve was rejected, since it would add a round to each and make it depend on a second replica set.
 
 **Cost.** One more fetch in sequence for each publication.

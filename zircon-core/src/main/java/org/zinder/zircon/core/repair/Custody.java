@@ -161,7 +161,8 @@ final class Custody {
             presentSinceFounding = context.views().isIntact();
             missingKeys.retainArcs(ArcSet.EMPTY);
             forgottenKeys.retainArcs(ArcSet.EMPTY);
-            rivalKeys.retainArcs(ArcSet.EMPTY);
+            rivalKeys.retainArcs(
+                    rivalKeys.findUnseenArcs(viewHistory.getViewLocations()).getComplement());
             reportedKeys.pollCorroboratedLocations(ArcSet.WHOLE_RING);
             viewHistory.removeAllViews();
         }

@@ -56,7 +56,7 @@ class DenialEvidenceTest {
                         archive.network.fetch(node, archive.createChunk().getKey())));
     }
 
-    private static void offerBulletin(Archive archive, Bulletin bulletin) {
+    static void offerBulletin(Archive archive, Bulletin bulletin) {
         archive.drawNode().getProtocolNode().offerBulletin(SimulatedCryptography.signBulletin(bulletin));
     }
 

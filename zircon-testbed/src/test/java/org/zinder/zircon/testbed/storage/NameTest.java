@@ -11,12 +11,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession.Urgency;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -129,8 +131,8 @@ class NameTest {
 
     /** The replicas with the failed edition are offline during the next publication, and only list it afterwards. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void failedEditionIsNotResolvedWhileTheHoldersOfItsRivalAreCutOff(boolean isInOneColor) {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void failedEditionIsNotResolvedWhileTheHoldersOfItsRivalAreCutOff(boolean isInOneColor, boolean statesNodeCount) {
         try (Archive archive = new Archive(1, 64, SimulatedNetwork::useSingleShard)) {
             SignedChunk failed =
                     KEY.signRecord(Kind.EDITIONS, new NameRecord(new Edition(1, createContent(archive)), 0));
@@ -147,6 +149,12 @@ class NameTest {
                     KEY.signRecord(Kind.EDITIONS, published.record()).getKey());
             replicas.forEach(SimulatedNode::start);
             archive.network.runFor(Duration.ofSeconds(45));
+            if (statesNodeCount) {
+                archive.network.runFor(Duration.ofMinutes(3));
+                DenialEvidenceTest.offerBulletin(
+                        archive, Bulletin.INITIAL.createSuccessor().withNodeCount(64));
+                archive.network.runFor(Duration.ofSeconds(45));
+            }
             archive.network.partition(holders, PartitionDirection.BOTH);
 
             assertThat(resolveName(archive, replicas, 90)).isSubsetOf(published, Failure.RETRY_LATER);
