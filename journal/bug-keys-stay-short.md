@@ -19,7 +19,7 @@ leaves, since repair and eviction also count 12 claims. It amounts to a replica 
 **How it shows.** 24 nodes stored 15 GB each, and 15% of them were replaced each hour. 27 of 300 keys were short for all of two hours,
 and none had fewer than 8 copies at the end.
 
-**Cause.** In that run, the upload limit: the 18 remaining first nodes each sent 360 to 460 kB/s of repair throughout. Keys with the
+**Cause.** Probably the upload limit of 500 kB/s: the 18 remaining first nodes each averaged 360 to 460 kB/s of repair. Keys with the
 fewest copies go first, so the last copies wait. [Another order](unequal-quotas.md) did not help, and a higher limit would break the
 promise that repair takes a fifth of an uplink.
 
