@@ -10,6 +10,9 @@
 
 **Fix.** A founder that stores chunks advertises level 1. A new node that hears of one waits for sponsors, and gets its custody from predecessors.
 
+A second independent test then stated a count for two survivors and 14 new nodes, and most absent keys stayed at retry-later. So the rule
+applies only once there are 12 founders (`newNodesFoundTogetherWithTwoSurvivors`).
+
 **Cost.** Such a node is ready up to 35 s later.
 
 **Test.** `DenialEvidenceTest.nodesThatJoinRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders`.

@@ -14,10 +14,13 @@ link to it, which follows from the dial budget, and reconciles again before its 
 A first attempt with the extent alone seemed to have no effect. The test was at fault: its 2,000 keys had consecutive locations, which
 a reconciliation takes for a lie. It now has one key, whose handoff it blocks.
 
+The simulator's scenarios start their preloaded nodes through the same path, and so refused absent keys for minutes. Their copies are all
+within their extents, so they now start without the saved flag that asks for the wait.
+
 **Cost.** In a network of over 33 nodes, an upgraded node is `ready` up to 7 minutes later. One with distant keys holds up to 768 more links until it
 has handed them off.
 
-**Limit.** A holder that is still offline after that time cannot be missed, since 0.2.0 saved nothing about it. By reading, a second restart
-after the first 35 s ends the wait, and a node that joins during it does not wait.
+**Limit.** A holder that is still offline after that time cannot be missed, since 0.2.0 saved nothing about it. By reading, a new node
+that joins meanwhile does not wait.
 
 **Test.** `StoreEvidenceTest.upgradeCausesNoDenialOfChunksOnDistantHolders` fails without either part of the fix.

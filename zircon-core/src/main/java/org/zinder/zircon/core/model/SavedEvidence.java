@@ -23,6 +23,7 @@ public record SavedEvidence(Roster roster, Custody custody) {
      * @param holderGroups the holders of the other saved keys in {@code arcs} of which the node has no copy
      * @param retainedExtent the extent in which the node may have copies that their neighborhood lacks
      * @param adopting whether the node takes custody without a predecessor when it next syncs
+     * @param awaitsDistantHolders whether the node has been upgraded so recently that distant holders may not have linked to it
      */
     public record Custody(
             List<Arc> arcs,
@@ -32,7 +33,8 @@ public record SavedEvidence(Roster roster, Custody custody) {
             Extent retainedExtent,
             boolean adopting,
             List<ViewSnapshot> recentViews,
-            StoreIds storeIds) {}
+            StoreIds storeIds,
+            boolean awaitsDistantHolders) {}
 
     /** The ids of the chunk stores to which the custody refers: the node's own, and those of the groups' holders. */
     public record StoreIds(long ownId, Map<Long, Long> idsByHolderLocation) {
@@ -53,6 +55,11 @@ public record SavedEvidence(Roster roster, Custody custody) {
 
     /** The evidence of a node that has saved none. With a {@code sizeHistory}, an earlier release has run it. */
     public static SavedEvidence createInitial(SizeHistory sizeHistory) {
+        return createInitial(sizeHistory, true);
+    }
+
+    /** {@code mayHaveDistantHolders} is false if every copy is known to be in its holder's extent, as on preloaded disks. */
+    public static SavedEvidence createInitial(SizeHistory sizeHistory, boolean mayHaveDistantHolders) {
         boolean upgraded = sizeHistory.peak() > 0;
         return new SavedEvidence(
                 new Roster(
@@ -69,6 +76,7 @@ public record SavedEvidence(Roster roster, Custody custody) {
                         Extent.NONE,
                         upgraded,
                         List.of(),
-                        StoreIds.UNKNOWN));
+                        StoreIds.UNKNOWN,
+                        upgraded && mayHaveDistantHolders));
     }
 }

@@ -108,7 +108,7 @@ final class Custody {
         return context.views().getAbsenceCount() == absenceCount ? recentArcs : ArcSet.EMPTY;
     }
 
-    SavedEvidence.Custody createSnapshot(Extent retainedExtent, ListedKeys listedKeys) {
+    SavedEvidence.Custody createSnapshot(Extent retainedExtent, ListedKeys listedKeys, boolean awaitsDistantHolders) {
         LocationList missing = LocationList.truncate(
                 LongStream.concat(missingKeys.streamLocations(heldArcs), missingKeys.streamDamagedLocations(heldArcs)),
                 MAX_SAVED_LOCATION_COUNT);
@@ -133,7 +133,8 @@ final class Custody {
                 retainedExtent,
                 adopting,
                 viewHistory.listSnapshots(),
-                new StoreIds(context.getStore().getStoreId(), storeIds));
+                new StoreIds(context.getStore().getStoreId(), storeIds),
+                awaitsDistantHolders);
     }
 
     /** A network that has no roster yet has never had the nodes to save a chunk, so it needs no custody. */

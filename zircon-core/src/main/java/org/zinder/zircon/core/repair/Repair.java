@@ -59,7 +59,7 @@ public final class Repair {
         this.context = context;
 
         this.sync = new SyncState(context, custody);
-        this.upgradeDelay = new UpgradeDelay(context);
+        this.upgradeDelay = new UpgradeDelay(context, savedCustody.awaitsDistantHolders());
         this.health = new SourceHealth(context.host().scheduler());
         this.puller = new Puller(context, health, new PullEvents());
         this.range = new RangeController(context, this::onRangeAdjusted);
@@ -280,7 +280,8 @@ public final class Repair {
         context.views()
                 .setRetainedExtent(
                         view.getNearExtent().contains(copyExtent) ? heldExtent : heldExtent.union(copyExtent));
-        SavedEvidence.Custody current = custody.createSnapshot(copyExtent, sync.getListedKeys());
+        SavedEvidence.Custody current =
+                custody.createSnapshot(copyExtent, sync.getListedKeys(), upgradeDelay.isActive());
         if (!current.equals(savedCustody)) {
             savedCustody = current;
             saveListener.run();
@@ -294,8 +295,9 @@ public final class Repair {
         if (sync.isSynced() && !wasSynced) {
             scheduler.onSynced();
         }
-        if (sync.isSynced() && sync.getListedKeys().equals(plan.getListedKeys())) {
+        if (upgradeDelay.isActive() && sync.isSynced() && sync.getListedKeys().equals(plan.getListedKeys())) {
             upgradeDelay.onSynced(scheduler::requestReconciliation);
+            updateCustody();
         }
         boolean hadBacklog = puller.getBacklogCount() > 0;
         puller.setPlan(plan, scheduler.getLatestLossNanos());

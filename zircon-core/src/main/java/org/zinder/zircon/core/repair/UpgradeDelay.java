@@ -1,7 +1,6 @@
 package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
-import org.zinder.zircon.core.model.RosterPhase;
 
 /**
  * Delays the first denial of a node that has just been upgraded. 0.2.0 saved no extent, so distant holders of its keys
@@ -27,9 +26,9 @@ final class UpgradeDelay {
     private final RepairContext context;
     private Phase phase;
 
-    UpgradeDelay(RepairContext context) {
+    UpgradeDelay(RepairContext context, boolean isActive) {
         this.context = context;
-        this.phase = context.views().getRosterPhase() == RosterPhase.FOUNDING ? Phase.UNSYNCED : Phase.FINISHED;
+        this.phase = isActive ? Phase.UNSYNCED : Phase.FINISHED;
     }
 
     boolean isActive() {

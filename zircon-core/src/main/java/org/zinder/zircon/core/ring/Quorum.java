@@ -261,7 +261,7 @@ final class Quorum {
         int level = switch (phase) {
             case NEW -> 0;
             // New nodes must not found with one that has chunks, since they cannot tell which holders are absent.
-            case FOUNDING -> host.chunkStore().getChunkCount() > 0 ? 1 : 0;
+            case FOUNDING -> host.chunkStore().getChunkCount() > 0 && hasEnoughFounders(received) ? 1 : 0;
             // The level tells a node that was too late to found from a wiped one.
             case JOINING -> wasFounding ? 1 : 0;
             case ESTABLISHED -> roster.computeLevel(observedSizeTest);
@@ -287,6 +287,15 @@ final class Quorum {
         if (isIntact() != wasIntact || revision != previousRevision) {
             changeListener.run();
         }
+    }
+
+    /** Fewer than k founders cannot take custody of the whole ring without new nodes. */
+    private boolean hasEnoughFounders(List<QuorumNotice> received) {
+        return received.stream()
+                                .filter(peer -> peer.phase() == RosterPhase.FOUNDING)
+                                .count()
+                        + 1
+                >= replicaCount;
     }
 
     /** Founders ignore a single peer's history, since the first of them to have a roster cannot sponsor the others. */

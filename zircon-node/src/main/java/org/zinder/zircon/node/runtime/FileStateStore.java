@@ -100,8 +100,9 @@ final class FileStateStore implements StateStore, AutoCloseable {
             // Release 0.2.0 wrote neither of these.
             fields.putIfAbsent("pendingSeed", fields.stringNode(""));
             fields.putIfAbsent("confined", fields.booleanNode(false));
-            // The first builds of 0.3.0 wrote no store ids or radii.
+            // The first builds of 0.3.0 wrote none of these.
             if (fields.path("evidence").path(0) instanceof ObjectNode evidence) {
+                evidence.putIfAbsent("awaitsDistantHolders", fields.booleanNode(false));
                 evidence.putIfAbsent("storeIds", JSON.valueToTree(SavedEvidence.StoreIds.UNKNOWN));
                 evidence.findParents("locationsByColor").forEach(view -> view.withObjectProperty("radiiByLocation"));
             }
@@ -161,7 +162,8 @@ final class FileStateStore implements StateStore, AutoCloseable {
                                 custody.retainedExtent(),
                                 false,
                                 custody.recentViews(),
-                                SavedEvidence.StoreIds.UNKNOWN)));
+                                SavedEvidence.StoreIds.UNKNOWN,
+                                custody.awaitsDistantHolders())));
         initialState = state;
         try {
             writer.writeState(state);

@@ -25,7 +25,8 @@ record StoredEvidence(
         Extent retainedExtent,
         boolean adopting,
         List<StoredView> recentViews,
-        SavedEvidence.StoreIds storeIds) {
+        SavedEvidence.StoreIds storeIds,
+        boolean awaitsDistantHolders) {
     static StoredEvidence from(SavedEvidence evidence) {
         SavedEvidence.Roster roster = evidence.roster();
         SavedEvidence.Custody custody = evidence.custody();
@@ -42,7 +43,8 @@ record StoredEvidence(
                 custody.retainedExtent(),
                 custody.adopting(),
                 custody.recentViews().stream().map(StoredView::from).toList(),
-                custody.storeIds());
+                custody.storeIds(),
+                custody.awaitsDistantHolders());
     }
 
     SavedEvidence toSavedEvidence() {
@@ -66,7 +68,8 @@ record StoredEvidence(
                         retainedExtent,
                         adopting,
                         recentViews.stream().map(StoredView::toViewSnapshot).toList(),
-                        storeIds));
+                        storeIds,
+                        awaitsDistantHolders));
     }
 
     /** Jackson would also write the getters of an {@link Arc}. */

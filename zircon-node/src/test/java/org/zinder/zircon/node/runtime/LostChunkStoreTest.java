@@ -58,7 +58,8 @@ class LostChunkStoreTest {
                     false,
                     List.of(new SavedEvidence.ViewSnapshot(
                             ARCS, List.of(List.of(1L), List.of(), List.of(), List.of()), Map.of())),
-                    SavedEvidence.StoreIds.UNKNOWN));
+                    SavedEvidence.StoreIds.UNKNOWN,
+                    false));
 
     private DatagramSocket silentSeed;
     private DataDirectory layout;

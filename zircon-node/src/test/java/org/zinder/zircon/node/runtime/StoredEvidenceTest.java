@@ -47,7 +47,8 @@ class StoredEvidenceTest {
                                 List.of(new Arc(5, 6)),
                                 List.of(List.of(1L, -2L), List.of(), List.of(), List.of(3L)),
                                 Map.of(3L, 9L))),
-                        new SavedEvidence.StoreIds(6, Map.of(-4L, 7L))));
+                        new SavedEvidence.StoreIds(6, Map.of(-4L, 7L)),
+                        true));
         Path file = directory.resolve("state.json");
 
         FileStateStore.writeState(

@@ -420,6 +420,24 @@ class DenialEvidenceTest {
     }
 
     @Test
+    void newNodesFoundTogetherWithTwoSurvivors() {
+        try (Archive archive = createArchive(16)) {
+            SimulatedNetwork network = archive.network;
+            archive.preloadChunks(20);
+            network.getNodes().subList(2, 16).forEach(SimulatedNode::crash);
+            network.runFor(SETTLE_TIME);
+            offerBulletin(archive, Bulletin.INITIAL.createSuccessor().withNodeCount(16));
+            for (SimulatedNode node : createNodes(network, 14)) {
+                node.start();
+                network.runFor(Duration.ofSeconds(6));
+            }
+            network.runFor(SETTLE_TIME);
+
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
     void nodesThatRestartRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders() {
         try (Archive archive = createArchive(40)) {
             SimulatedNetwork network = archive.network;

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
@@ -76,7 +77,7 @@ final class Population {
         history.writeDisks(initialSessions.keySet());
         List<SimulatedNode> onlineRingNodes =
                 initialNodes.stream().filter(Population::canJoinRing).toList();
-        int ringSize = onlineRingNodes.size();
+        SizeHistory sizeHistory = SizeHistory.of(0, onlineRingNodes.size());
         for (SimulatedNode node : network.getNodes()) {
             node.getStateStore()
                     .save(new StateStore.SavedState(
@@ -84,8 +85,11 @@ final class Population {
                             null,
                             drawGuards(node, onlineRingNodes),
                             List.of(),
-                            SizeHistory.of(0, ringSize),
-                            null));
+                            sizeHistory,
+                            null,
+                            null,
+                            false,
+                            SavedEvidence.createInitial(sizeHistory, false)));
         }
     }
 
