@@ -10,3 +10,5 @@ of 32 absent keys still got 503. Saved chunks were served.
 
 **Not built.** Refusing to start on an empty `chunks/` would make each replaced disk need an operator. The node could instead keep the
 custody with the store's id, and resume it if that store returns.
+
+**Test.** `LostChunkStoreTest.custodyReturnsWithAStoreThatIsMountedLate`, expected to fail.

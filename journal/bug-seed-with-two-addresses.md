@@ -12,5 +12,8 @@ socket that accepted it. An address that the host gains later needs a restart.
 
 **Cost.** One descriptor for each address.
 
+**Open.** An independent test copied a publisher's invite over the seed's. That invite names another identity for the seed, so the node opens no
+further socket (`seedThatDoesNotKnowItsRoleAcceptsALinkAtASecondAddress`, expected to fail). Opening them on every volunteer was not tried.
+
 **Tests.** `LinuxNatTest.seedRepliesFromItsSecondaryAddress`, and `QuicTransportTest.wildcardSocketAcceptsALinkAtASecondAddress`. The latter now
 names its second address, since no interface lists 127.0.0.2.

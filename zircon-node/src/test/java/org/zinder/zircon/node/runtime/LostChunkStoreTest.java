@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
@@ -150,6 +151,18 @@ class LostChunkStoreTest {
         Files.copy(
                 Files.move(slotFile, backupDirectory.resolve("backup")), slotFile, StandardCopyOption.COPY_ATTRIBUTES);
         assertThat(readStoreId()).isNotEqualTo(storeId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an empty mount point counts as a lost store", withExceptions = AssertionError.class)
+    void custodyReturnsWithAStoreThatIsMountedLate(@TempDir Path disk) throws IOException {
+        writeChunks(2);
+        Files.move(layout.getChunkStorePath(), disk.resolve("chunks"));
+        ZirconNode.start(loader.load(null), loader).close();
+        Files.move(layout.getChunkStorePath(), disk.resolve("covered"));
+        Files.move(disk.resolve("chunks"), layout.getChunkStorePath());
+
+        assertThat(loadEvidenceAtStart().custody().arcs()).isEqualTo(ARCS);
     }
 
     private long readStoreId() throws IOException {
