@@ -96,7 +96,16 @@ class TransferTest {
 
     @Test
     void seekOnLossyLinksRepeatsItsLateChunksButNotMostOfThem() {
-        try (SimulatedNetwork network = Networks.startNetwork(5, NetworkProfile.MIXED, 60)) {
+        LongSummaryStatistics retries = LongStream.rangeClosed(1, 5)
+                .map(TransferTest::measureRetriesPerSeek)
+                .summaryStatistics();
+
+        assertThat(retries.getAverage()).isGreaterThanOrEqualTo(4);
+        assertThat(retries.getMax()).isLessThanOrEqualTo(15);
+    }
+
+    private static long measureRetriesPerSeek(long seed) {
+        try (SimulatedNetwork network = Networks.startNetwork(seed, NetworkProfile.MIXED, 60)) {
             List<ChunkKey> keys =
                     Networks.saveChunks(network, network.getNodes().getFirst(), 41);
             SimulatedFile video =
@@ -113,7 +122,7 @@ class TransferTest {
 
             assertThat(results).hasSize(readers.size()).containsOnly(true);
 
-            assertThat(countRetries(readers) / readers.size()).isBetween(4L, 15L);
+            return countRetries(readers) / readers.size();
         }
     }
 
