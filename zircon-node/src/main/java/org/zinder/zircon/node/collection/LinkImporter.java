@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.collection;
 
 import java.io.IOException;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -115,11 +116,14 @@ final class LinkImporter {
     }
 
     /**
-     * Accepts percent-encoding, another Unicode normalization and trailing punctuation. The other corrections of a pasted
-     * link remove words or segments, and could irreversibly publish another file or a whole parent directory.
+     * Accepts percent-encoding and another Unicode normalization of the path. The other corrections of a pasted link
+     * remove characters, and could irreversibly publish another file or a whole parent directory.
      */
     private LinkTarget findNormalForm(LinkTarget target) throws IOException {
-        if (!PathResolver.mayEncodeOtherPath(target.path())) {
+        String composed = Normalizer.normalize(target.path(), Normalizer.Form.NFC);
+        if (!composed.contains("%")
+                && composed.equals(target.path())
+                && Normalizer.isNormalized(composed, Normalizer.Form.NFD)) {
             return target;
         }
         LinkTarget found = client.resolvePath(target);

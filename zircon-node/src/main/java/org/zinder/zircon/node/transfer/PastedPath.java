@@ -73,12 +73,6 @@ final class PastedPath {
                 .toList();
     }
 
-    /** Excludes the slash, which would start another segment. */
-    static boolean isTrailingPunctuation(int codePoint) {
-        return codePoint != '/'
-                && TRAILING_CHARACTER.matcher(Character.toString(codePoint)).matches();
-    }
-
     private static void addPrefixes(String text, SequencedSet<String> spellings) {
         spellings.add(text);
         int end = text.length();

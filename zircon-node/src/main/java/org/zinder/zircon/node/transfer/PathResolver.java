@@ -28,29 +28,11 @@ public final class PathResolver {
         return new PathResolver(lookup).findInAnyNormalForm(path);
     }
 
-    /**
-     * Whether {@code pastedPath} differs from {@code path} at most in percent-encoding, Unicode normalization and
-     * punctuation after the last name. An ellipsis does not count, since it may stand for further segments.
-     */
+    /** Whether {@code pastedPath} differs from {@code path} at most in percent-encoding and Unicode normalization. */
     public static boolean isEncodingOf(String pastedPath, String path) {
-        String composedPath = Normalizer.normalize(path, Normalizer.Form.NFC);
-        return !path.isEmpty()
-                && Stream.of(pastedPath, PastedPath.decodePercent(pastedPath))
-                        .map(text -> Normalizer.normalize(text, Normalizer.Form.NFC))
-                        .anyMatch(text -> text.startsWith(composedPath)
-                                && text.indexOf("..", composedPath.length()) < 0
-                                && text.indexOf('…', composedPath.length()) < 0
-                                && text.substring(composedPath.length())
-                                        .codePoints()
-                                        .allMatch(PastedPath::isTrailingPunctuation));
-    }
-
-    /** Whether {@link #isEncodingOf} can hold for {@code pastedPath} and another path. */
-    public static boolean mayEncodeOtherPath(String pastedPath) {
-        return pastedPath.contains("%")
-                || PastedPath.listNormalForms(pastedPath).size() > 1
-                || (!pastedPath.isEmpty()
-                        && PastedPath.isTrailingPunctuation(pastedPath.codePointBefore(pastedPath.length())));
+        return Stream.of(pastedPath, PastedPath.decodePercent(pastedPath))
+                .map(text -> Normalizer.normalize(text, Normalizer.Form.NFC))
+                .anyMatch(Normalizer.normalize(path, Normalizer.Form.NFC)::equals);
     }
 
     /** Returns the target with its published path, or {@code pasted} itself if nothing matches it. */

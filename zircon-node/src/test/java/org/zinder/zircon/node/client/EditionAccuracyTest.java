@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinder.zircon.core.collection.ChangeSet;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -176,20 +175,18 @@ class EditionAccuracyTest extends ClientFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"my files/a.txt.", "my%20files/a.txt),"})
-    void addedPathIsFoundDespiteTrailingPunctuation(String path) throws IOException {
-        createFiles("my files/a.txt", "my files/b.txt");
-        CollectionUpdate update = new CollectionUpdate()
-                .addLink("", new LinkTarget(uploadPath(input).link(), path));
-
-        assertThat(publishEdition(null, update).changes().files())
-                .extracting(ChangeSet.FileChange::path)
-                .containsExactly("a.txt");
-    }
-
-    @ParameterizedTest
     @ValueSource(
-            strings = {"my%20files/...", "my%20files/a.txt%20redacted", "my files/.", "my files...", "my files…", "."})
+            strings = {
+                "my%20files/...",
+                "my%20files/a.txt%20redacted",
+                "my files/a.txt.",
+                "my files/.",
+                "my files...",
+                "my files…",
+                "my files ✔",
+                "my files!",
+                "."
+            })
     void addedPathIsNeverShortened(String path) throws IOException {
         createFiles("my files/a.txt");
         CollectionUpdate update = new CollectionUpdate()
