@@ -13,5 +13,12 @@ then be replaced under the same number.
 
 **Test.** `DocumentedCurlTest.resumedDownloadOfANameNeverMixesEditions`, `PlainCurlTest` and `NameEndpointsTest`.
 
-**Cost.** One `HEAD` request, and a file for the `ETag`. A bare `curl -C -` of a name fails even if the edition is unchanged, and a player
-needs a ticket to seek in one. A client that joins bounded ranges of a name must still send a validator by itself.
+**Regression.** An independent test of the clients found that ffmpeg and mpv could no longer open an MP4 with its index at the end.
+`NameDownloads` now accepts the request if the node's last response from byte 0 for that URL had the current `ETag`.
+
+**Cost.** One `HEAD` request, and a file for the `ETag`. A bare `curl -C -` of an unchanged name fails on another node, after a restart or after
+6 idle hours. For that time, the node's memory has a hash of the URL, also after a sign-out.
+
+**Still open.** Requests do not identify their download. If a second one begins the newer edition, the first can continue with it:
+`NameEndpointsTest.interleavedDownloadsOfANameNeverMixEditions` is expected to fail. Refusing both would stop players after each edition.
+A client that joins bounded ranges of a name must also send a validator by itself.

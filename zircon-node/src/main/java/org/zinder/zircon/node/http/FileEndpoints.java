@@ -25,6 +25,7 @@ import org.zinder.zircon.node.transfer.Publication;
 final class FileEndpoints {
     private final FileService files;
     private final RequestLimit directoryLimit;
+    private final NameDownloads nameDownloads = new NameDownloads();
 
     record LinkResponse(String link) {}
 
@@ -71,10 +72,12 @@ final class FileEndpoints {
                 if (resource.directory() && !"true".equals(exchange.getTarget().getParameter("raw"))) {
                     sendListing(exchange, publication, resource);
                 } else {
+                    var response = new FileResponse(exchange, publication, resource, _ -> {});
                     if (target.link().isName()) {
-                        FileResponse.requireValidatorToResume(exchange);
+                        nameDownloads.sendResponse(exchange, target, response);
+                    } else {
+                        response.send();
                     }
-                    new FileResponse(exchange, publication, resource, _ -> {}).send();
                 }
             }
         }

@@ -63,19 +63,16 @@ final class FileResponse {
         };
     }
 
-    /** For content that can change. Without a validator, the client may hold the start of other content. */
-    static void requireValidatorToResume(Exchange exchange) {
-        if (RangeSelection.selectsRemainder(exchange.getHeader(HttpHeaderNames.RANGE))
-                && exchange.getHeader(HttpHeaderNames.IF_MATCH) == null
-                && exchange.getHeader(HttpHeaderNames.IF_RANGE) == null) {
-            throw new Problem(
-                    HttpResponseStatus.PRECONDITION_REQUIRED,
-                    "the name may have another edition than when the download began; send its ETag as If-Match or"
-                            + " If-Range, use the edition's permanent link, or download it from the start");
-        }
+    String getEntityTag() {
+        return entityTag;
     }
 
     void send() throws IOException {
+        send(() -> {});
+    }
+
+    /** Runs {@code beforeFirstByte} before the headers of a response whose body starts at offset 0. */
+    void send(Runnable beforeFirstByte) throws IOException {
         HttpHeaders headers = createHeaders();
         if (resource.directory()) {
             headers.set(
@@ -92,11 +89,11 @@ final class FileResponse {
             return;
         }
         switch (selectRange()) {
-            case RangeSelection.Whole _ -> sendRange(HttpResponseStatus.OK, headers, 0, sizeBytes);
+            case RangeSelection.Whole _ -> sendRange(HttpResponseStatus.OK, headers, 0, sizeBytes, beforeFirstByte);
             case RangeSelection.Part(long offset, long lengthBytes) -> {
                 String range = "bytes " + offset + "-" + (offset + lengthBytes - 1) + "/" + sizeBytes;
                 headers.set(HttpHeaderNames.CONTENT_RANGE, range);
-                sendRange(HttpResponseStatus.PARTIAL_CONTENT, headers, offset, lengthBytes);
+                sendRange(HttpResponseStatus.PARTIAL_CONTENT, headers, offset, lengthBytes, beforeFirstByte);
             }
             case RangeSelection.Unsatisfiable _ -> {
                 exchange.setHeader(HttpHeaderNames.CONTENT_RANGE, "bytes */" + sizeBytes);
@@ -119,7 +116,8 @@ final class FileResponse {
                 : new RangeSelection.Whole();
     }
 
-    private void sendRange(HttpResponseStatus status, HttpHeaders headers, long offset, long lengthBytes)
+    private void sendRange(
+            HttpResponseStatus status, HttpHeaders headers, long offset, long lengthBytes, Runnable beforeFirstByte)
             throws IOException {
         if (exchange.isHead() || lengthBytes == 0) {
             exchange.startResponse(status, headers, lengthBytes);
@@ -129,6 +127,9 @@ final class FileResponse {
             byte[] buffer = new byte[Chunk.SIZE_BYTES];
             // Read before the headers, so that an unavailable file gets 404 or 503 and not an aborted 200.
             int count = content.read(buffer);
+            if (offset == 0) {
+                beforeFirstByte.run();
+            }
             OutputStream body = exchange.startResponse(status, headers, lengthBytes);
             for (long position = offset; count >= 0; count = content.read(buffer)) {
                 body.write(buffer, 0, count);

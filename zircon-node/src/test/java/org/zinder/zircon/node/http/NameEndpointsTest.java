@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.name.Edition;
@@ -30,6 +31,27 @@ class NameEndpointsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "requests without a validator do not identify their download",
+            withExceptions = AssertionError.class)
+    void interleavedDownloadsOfANameNeverMixEditions() throws Exception {
+        try (TestServer server = new TestServer()) {
+            JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
+            String path =
+                    "/v1/files/" + FileLink.parse(name.get("link").asString()).getId();
+            for (String content : List.of("first", "second")) {
+                publishEdition(server, name, content);
+                server.get(path, "Range", "bytes=0-1");
+            }
+
+            assertThat(server.get(path, "Range", "bytes=2-").body())
+                    .asString(UTF_8)
+                    .as("the remainder of the first download")
+                    .isNotEqualTo("cond");
+        }
+    }
+
+    @Test
     void ticketsAndEntityTagsNeverMixTwoEditions() throws Exception {
         try (TestServer server = new TestServer()) {
             JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
@@ -42,13 +64,13 @@ class NameEndpointsTest {
 
             publishEdition(server, name, "second");
 
+            assertProblem(server.get("/v1/files/" + id, "Range", "bytes=2-"), 428);
             assertThat(server.get(ticketUrl).body()).asString(UTF_8).isEqualTo("first");
             assertThat(server.get("/v1/files/" + id, "Range", "bytes=2-", "If-Range", firstTag)
                             .body())
                     .asString(UTF_8)
                     .isEqualTo("second");
-            assertProblem(server.get("/v1/files/" + id, "Range", "bytes=2-"), 428);
-            for (String range : List.of("bytes=0-", "bytes=2-99", "bytes=-2")) {
+            for (String range : List.of("bytes=2-99", "bytes=-2", "bytes=0-", "bytes=2-")) {
                 assertThat(server.get("/v1/files/" + id, "Range", range).statusCode())
                         .isEqualTo(206);
             }
