@@ -3,7 +3,9 @@
 - **Found by:** an independent test of the clients.
 - **Symptom:** If `FILE` had another group or an ACL, the user's primary group could read the download.
 - **Cause:** The new file got the old one's mode bits, but neither its group nor its ACL. The group bits of a file with an ACL are its mask.
-- **Fix:** It gets the group too, or no group permissions if the user may not assign that group. The JDK copies an ACL only together with its
-  file. So where the group bits allow reading and those of others do not, the download is written into a copy of the old file.
-- **Cost:** In that case, one more local copy of the old and of the new file. Any other ACL is not kept.
-- **Test:** `DownloadStagingTest.replacedFileKeepsItsGroup`. The JDK cannot set an ACL, so that case has no automatic test.
+- **Fix:** It gets the group too, or no group permissions if the user may not assign that group. On Linux, `PosixAcl` copies the ACL's
+  extended attribute through the C library, or removes an inherited one.
+- **First attempt:** The download was written into a copy of the old file. A further test of the clients showed that this needed twice the
+  space, dropped the ACL of a world-readable file, and kept the directory's default ACL.
+- **Cost:** A program that uses `Downloader` without `--enable-native-access` gets a warning from the JVM.
+- **Tests:** `DownloadStagingTest.replacedFileKeepsItsGroup` and `ReplacedFileTest`.

@@ -2,10 +2,10 @@ package org.zinder.zircon.cli;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.zinder.zircon.node.files.NativeFunctions.callFunction;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 
 /**
  * A descriptor of a regular file that the shell has opened. Java can only open that file again, and on Linux the result
@@ -24,17 +24,6 @@ record InheritedDescriptor(int number) {
         if (callFunction("lseek", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT), number, 0L, SEEK_END)
                 < 0) {
             throw new IOException("cannot move descriptor " + number + " to the end of its file");
-        }
-    }
-
-    @SuppressWarnings("restricted")
-    private static long callFunction(String name, FunctionDescriptor signature, Object... arguments) {
-        Linker linker = Linker.nativeLinker();
-        try {
-            return (long) linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature)
-                    .invokeWithArguments(arguments);
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot call the C function " + name, e);
         }
     }
 }

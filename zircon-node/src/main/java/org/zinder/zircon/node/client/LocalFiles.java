@@ -5,8 +5,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
@@ -14,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.GroupPrincipal;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
@@ -73,12 +70,8 @@ public final class LocalFiles {
         if (view != null && Files.isRegularFile(destination, NOFOLLOW_LINKS)) {
             PosixFileAttributes attributes = view.readAttributes();
             Set<PosixFilePermission> permissions = attributes.permissions();
-            if (permissions.contains(PosixFilePermission.GROUP_READ)
-                    && !permissions.contains(PosixFilePermission.OTHERS_READ)
-                    && Files.isReadable(destination)) {
-                copyAccessControlList(destination, source);
-            }
-            if (!trySetGroup(source, attributes.group())) {
+            boolean hasSameGroup = trySetGroup(source, attributes.group());
+            if (!PosixAcl.tryCopyAcl(destination, source) || !hasSameGroup) {
                 permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
             }
             // A file system without permissions gives all files the same ones, and refuses to set any.
@@ -87,30 +80,6 @@ public final class LocalFiles {
             }
         }
         Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    /**
-     * The group bits of a file with a POSIX ACL are that ACL's mask, and would otherwise apply to the whole group. The JDK
-     * copies an ACL only together with its file, so a copy of {@code template} gets the content of {@code file}.
-     */
-    private static void copyAccessControlList(Path template, Path file) throws IOException {
-        Path copy = file.resolveSibling(file.getFileName() + ".copy");
-        try {
-            Files.copy(template, copy, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
-            if (!Files.isWritable(copy)) {
-                Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("rw-------"));
-            }
-            try (FileChannel channel =
-                    FileChannel.open(copy, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
-                FileErrors.runWithPath(copy, () -> {
-                    Files.copy(file, Channels.newOutputStream(channel));
-                    channel.force(true);
-                });
-            }
-            Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(copy);
-        }
     }
 
     /** Returns false if the user is not a member of {@code group}. */

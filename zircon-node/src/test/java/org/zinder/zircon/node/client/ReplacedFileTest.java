@@ -1,0 +1,51 @@
+package org.zinder.zircon.node.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledOnOs(OS.LINUX)
+class ReplacedFileTest {
+    /** Version 2, and the entries {@code u::rw-,u:12345:---,g::r--,m::r--,o::r--}. */
+    private static final String ACL_HEX = "02000000" + "01000600ffffffff" + "0200000039300000" + "04000400ffffffff"
+            + "10000400ffffffff" + "20000400ffffffff";
+
+    @Test
+    void downloadIsNotCopied(@TempDir Path directory) throws IOException {
+        Path source = Files.writeString(directory.resolve("source"), "new");
+        Path destination = Files.writeString(directory.resolve("destination"), "old");
+        Files.setPosixFilePermissions(destination, PosixFilePermissions.fromString("rw-r-----"));
+        Object inode = Files.getAttribute(source, "unix:ino");
+
+        LocalFiles.replaceFile(source, destination);
+
+        assertThat(Files.getAttribute(destination, "unix:ino")).isEqualTo(inode);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyTheAclOfTheDestinationIsKept(boolean destinationHasAcl, @TempDir Path directory) throws IOException {
+        Path source = Files.writeString(directory.resolve("source"), "new");
+        Path destination = Files.writeString(directory.resolve("destination"), "old");
+        assumeTrue(
+                PosixAcl.tryWriteAcl(
+                        destinationHasAcl ? destination : source, HexFormat.of().parseHex(ACL_HEX)),
+                "the file system has no ACLs");
+
+        LocalFiles.replaceFile(source, destination);
+
+        assertThat(destination).hasContent("new");
+        assertThat(HexFormat.of().formatHex(PosixAcl.readAcl(destination))).isEqualTo(destinationHasAcl ? ACL_HEX : "");
+    }
+}
