@@ -9,4 +9,6 @@
 - **Cost:** About two more terms for each such word.
 - **Found in the fix:** `7` did not find `Nº7`, since `º` is a letter and no symbol. The query `รายงาน2563` did not find `รายงาน 2563`,
   since only documents were split there. Both now are. [Indexes of 0.2.0](bug-search-misses-words.md#indexes-of-020) lack all these terms.
+- **Regression:** An independent test of the clients found that `พื้นที่100m²` missed the file of that name. A query was split only at the
+  digit, and a document only at both the digit and the symbol. A document now also gets the terms of the query's split.
 - **Tests:** `FoldingAnalyzerTest.queryFindsTheNameThroughTheIndex` and `OlderIndexTest`.

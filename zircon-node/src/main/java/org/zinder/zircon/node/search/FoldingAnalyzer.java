@@ -110,7 +110,11 @@ public final class FoldingAnalyzer implements TermAnalyzer {
         for (Pattern boundary : List.of(SearchQuery.UNSPACED_DIGIT_BOUNDARY, ORDINAL_BOUNDARY)) {
             separated = boundary.matcher(separated).replaceAll(" ");
         }
-        return Stream.of(text, separated, SPACE_AFTER_NUMERO_SIGN.matcher(text).replaceAll(""))
+        return Stream.of(
+                        text,
+                        separated,
+                        SearchQuery.UNSPACED_DIGIT_BOUNDARY.matcher(text).replaceAll(" "),
+                        SPACE_AFTER_NUMERO_SIGN.matcher(text).replaceAll(""))
                 .flatMap(variant -> Stream.of(
                         variant, APOSTROPHE_SUBSTITUTES.matcher(variant).replaceAll("'")))
                 .distinct()

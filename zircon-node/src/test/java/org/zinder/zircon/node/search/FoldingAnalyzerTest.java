@@ -69,6 +69,8 @@ class FoldingAnalyzerTest {
             รายงาน2563      | รายงาน 2563.pdf
             ปี2563           | รายงานประจำปี2563.pdf
             รายงาน25*       | รายงาน_2563.pdf
+            พื้นที่100m²       | พื้นที่100m².pdf
+            ท่อ1½นิ้ว         | ท่อ1½นิ้ว.pdf
             revista 7       | Revista Nº7.pdf
             nº 7            | Revista Nº7.pdf
             nº7             | Revista Nº 7.pdf

@@ -7,10 +7,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.collection.ChangeSet;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.collection.CollectionReader;
@@ -38,6 +42,10 @@ class OlderIndexTest {
             الوثائق    | وثائق.pdf
             1974г      | scans/1974г.pdf
             quran      | The Qur’an’s history.pdf
+            quran      | Qur´an.pdf
+            qura*      | The Qur’an’s history.pdf
+            правда 12  | Правда №12.pdf
+            km         | 12 km².pdf
             12         | Правда №12.pdf
             №12        | №12.pdf
             № 13       | № 13.pdf
@@ -54,6 +62,36 @@ class OlderIndexTest {
 
         assertThat(next.root().hasAllTerms(FoldingAnalyzer.INSTANCE)).isTrue();
         assertThat(searchPaths(next, words, 10)).containsExactly(path);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "0.2.0 indexed the word inside a longer term, or in three parts",
+            withExceptions = AssertionError.class)
+    void joinedWordIsFoundInTheOlderEdition() throws IOException {
+        String[] paths = {"Rocknroll№12.pdf", "Rocknroll².pdf", "Rock’n’roll’s history.pdf"};
+
+        assertThat(searchPaths(writeOlderEdition(CollectionRoot.EMPTY, paths), "rocknroll", 10))
+                .containsExactlyInAnyOrder(paths);
+    }
+
+    @Test
+    void rareWordIsFoundWithoutAScanOfTheDocuments() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        String[] paths = IntStream.range(0, 8000)
+                .mapToObj(index -> "file" + index + " 12 x"
+                        + random.longs(12).mapToObj(Long::toHexString).collect(Collectors.joining()))
+                .toArray(String[]::new);
+        CollectionReader older = writeOlderEdition(CollectionRoot.EMPTY, paths);
+        pages.resetCounts();
+        assertThat(searchPaths(older, "13", 10)).isEmpty();
+        int scanFetchCount = pages.getFetchCount();
+
+        for (String words : List.of("file7999", "file7999 12")) {
+            pages.resetCounts();
+            assertThat(searchPaths(older, words, 10)).containsExactly(paths[7999]);
+            assertThat(pages.getFetchCount()).isLessThan(scanFetchCount / 2);
+        }
     }
 
     @Test
