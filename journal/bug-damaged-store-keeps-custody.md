@@ -24,6 +24,8 @@ whose directories were all moved to another disk would then resolve no name.
 A second independent test found two faults in that fix. If the network had grown since the backup, the restored views lacked the newer holders, and
 five restored nodes denied a chunk. A copied store's custody is therefore no longer recent. And after all 20 directories were copied, one absent node
 stopped most names, since every holder counted as wiped. A copied node now allows one absent holder.
+A third test restored all nodes that predated the growth, whose 11 votes sufficed. A copied node now withholds its vote beside two nodes that its backup did not know,
+until its next restart.
 
 **Fix for a corrupt record.** The store reports the key. The node lists it until it has stored the chunk, or compared its keys with all
 but one of the replicas of its recent views and of those that have not been in view since its start. The location is saved.

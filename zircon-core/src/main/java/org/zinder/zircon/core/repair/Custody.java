@@ -50,6 +50,9 @@ final class Custody {
     /** The recent arcs of the saved state that have not been current since the start. */
     private ArcSet unconfirmedArcs;
 
+    /** The held arcs of a copied store that have not been current since the start. */
+    private ArcSet copiedArcs;
+
     private boolean adopting;
     private boolean founding;
 
@@ -67,6 +70,7 @@ final class Custody {
                 && savedStoreId != context.getStore().getStoreId();
         // The network may have gone on since a backup, with replicas that its views lack.
         this.recentArcs = isCopied ? ArcSet.EMPTY : ArcSet.of(saved.recentArcs());
+        this.copiedArcs = isCopied ? heldArcs : ArcSet.EMPTY;
         this.unconfirmedArcs = recentArcs;
         missingKeys.addLocations(saved.missingLocations());
         this.adopting = saved.adopting();
@@ -222,6 +226,7 @@ final class Custody {
         recentArcs = recentArcs.union(arcs);
         currentArcs = getCurrentArcs().union(arcs);
         unconfirmedArcs = unconfirmedArcs.without(arcs);
+        copiedArcs = copiedArcs.without(arcs);
         faultCount = context.getStore().getFaultCount();
     }
 
@@ -264,7 +269,12 @@ final class Custody {
 
     /** The arcs with keys that this node has forgotten, and that a comparison with {@code comparedLocations} may miss. */
     ArcSet findUnseenArcs(Collection<Long> comparedLocations) {
-        return forgottenKeys.findUnseenArcs(addOwnLocation(comparedLocations)).without(getCurrentArcs());
+        // Unknown nodes show that the copy is older than the network's last replica sets.
+        boolean isOutdated = !copiedArcs.isEmpty() && viewHistory.hasJoinsSinceSave(comparedLocations);
+        return forgottenKeys
+                .findUnseenArcs(addOwnLocation(comparedLocations))
+                .union(isOutdated ? copiedArcs : ArcSet.EMPTY)
+                .without(getCurrentArcs());
     }
 
     /** The arcs for which {@code comparedLocations} lacks most of a recent replica set, or all holders of a forgotten key. */

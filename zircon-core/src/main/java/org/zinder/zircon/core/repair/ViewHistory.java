@@ -2,6 +2,7 @@ package org.zinder.zircon.core.repair;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -158,6 +159,20 @@ final class ViewHistory {
                     ArcSet.findCoveredArcs(absentArcs, replicaCount - 1).intersect(ArcSet.of(snapshot.arcs())));
         }
         return knownArcs.without(depletedArcs);
+    }
+
+    /** Whether two of {@code locations} are in the arcs of the last saved view, but are not among its nodes. */
+    boolean hasJoinsSinceSave(Collection<Long> locations) {
+        if (initialSnapshots.isEmpty()) {
+            return false;
+        }
+        ViewSnapshot snapshot = initialSnapshots.getLast();
+        return locations.stream()
+                        .filter(ArcSet.of(snapshot.arcs())::contains)
+                        .filter(location ->
+                                snapshot.locationsByColor().stream().noneMatch(saved -> saved.contains(location)))
+                        .count()
+                > 1;
     }
 
     /** Forgets the replaced views in {@code arcs}, whose keys are known to have custodians. */

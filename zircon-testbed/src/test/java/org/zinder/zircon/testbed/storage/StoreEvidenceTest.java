@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.StateStore.SavedState;
@@ -48,8 +49,9 @@ class StoreEvidenceTest {
         assertRestoredHoldersCauseNoDenial(MemoryChunkStore::removeChunk);
     }
 
-    @Test
-    void holdersThatAreRestoredAfterGrowthDoNotDenyAChunkWhileTheNewerHoldersAreAbsent() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdersThatAreRestoredAfterGrowthDoNotDenyAChunkWhileTheNewerHoldersAreAbsent(boolean restoresAllBackups) {
         try (Archive archive = createArchive(16)) {
             SimulatedNetwork network = archive.network;
             Map<SimulatedNode, SavedState> backups = network.getNodes().stream()
@@ -71,7 +73,7 @@ class StoreEvidenceTest {
             List<SimulatedNode> holders = archive.listHolders(chunk.getKey());
             network.getNodes().forEach(SimulatedNode::stop);
             for (SimulatedNode node : network.getNodes()) {
-                if (!holders.contains(node)) {
+                if (!holders.contains(node) && !(restoresAllBackups && backups.containsKey(node))) {
                     node.start();
                 } else if (backups.get(node) instanceof SavedState backup) {
                     node.wipeDisk();
