@@ -35,3 +35,6 @@ Nothing is shown at 300 nodes, which saturate 6 cores. 5974969f served 58% there
 **Cost.** A ring link takes about 8 s meanwhile, also after a short partition, and decoys are postponed. On 50 nodes without a bottleneck,
 every insert succeeded with and without the lag. The slowest took 11 s instead of 7 after a crash, and 14 s instead of 9 in a partition
 of 25 s. From 20 to 60 s after that partition began, 13 of 83 absent keys got retry-later, against 4 of 70.
+
+An independent test found that a 5 s outage of a node's own line started the whole period too, so a new volunteer behind a symmetric NAT was ready after
+70 s instead of 21. The lag now outlasts the silence only if a link times out (`RebuildingLagTest.lagEndsIfTheSilentMembersAnswerAgain`).

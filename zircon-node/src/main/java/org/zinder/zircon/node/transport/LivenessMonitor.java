@@ -86,6 +86,7 @@ final class LivenessMonitor {
                 liveness.expectAnswer(nowNanos, TIMEOUT_AFTER_PAUSE);
                 connection.sendKeepalive();
             } else if (liveness.isExpired(nowNanos)) {
+                rebuildingLag.recordLinkTimeout(nowNanos);
                 connection.close("the peer stopped responding");
             } else if (liveness.needsProbe(nowNanos, isOutageSuspected)) {
                 overdueLinkCount += liveness.isOverdue(nowNanos) ? 1 : 0;
@@ -97,7 +98,7 @@ final class LivenessMonitor {
             }
             connection.refreshRoundTrip();
         }
-        rebuildingLag.recordSilentMembers(silentMembers.size(), nowNanos);
+        rebuildingLag.recordSilentMembers(silentMembers.size());
         outageDetector.setOverdueLinkCount(overdueLinkCount, nowNanos);
     }
 }

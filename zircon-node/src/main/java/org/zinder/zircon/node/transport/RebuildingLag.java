@@ -18,18 +18,26 @@ final class RebuildingLag {
     private static final long DECREASE_NANOS = TimeUnit.SECONDS.toNanos(45);
 
     private long endNanos;
+    private boolean hasSilentMembers;
 
     RebuildingLag(long nowNanos) {
         endNanos = nowNanos;
     }
 
-    void recordSilentMembers(int memberCount, long nowNanos) {
-        if (memberCount >= MIN_SILENT_MEMBER_COUNT) {
+    /** The lag ends at once if the members answer again, as after a short outage of this node's own line. */
+    void recordSilentMembers(int memberCount) {
+        hasSilentMembers = memberCount >= MIN_SILENT_MEMBER_COUNT;
+    }
+
+    void recordLinkTimeout(long nowNanos) {
+        if (hasSilentMembers) {
             endNanos = nowNanos + HOLD_NANOS + DECREASE_NANOS;
         }
     }
 
     long getLagNanos(long nowNanos) {
-        return MAX_LAG_NANOS * Math.clamp(endNanos - nowNanos, 0, DECREASE_NANOS) / DECREASE_NANOS;
+        return hasSilentMembers
+                ? MAX_LAG_NANOS
+                : MAX_LAG_NANOS * Math.clamp(endNanos - nowNanos, 0, DECREASE_NANOS) / DECREASE_NANOS;
     }
 }

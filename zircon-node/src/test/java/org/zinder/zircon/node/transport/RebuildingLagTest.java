@@ -17,16 +17,29 @@ class RebuildingLagTest {
     @Test
     void lagHoldsAndThenEndsGradually() {
         RebuildingLag lag = new RebuildingLag(0);
-        lag.recordSilentMembers(2, 0);
+        lag.recordSilentMembers(2);
+        lag.recordLinkTimeout(0);
         assertThat(lag.getLagNanos(0)).isZero();
 
-        lag.recordSilentMembers(3, 0);
+        lag.recordSilentMembers(3);
+        lag.recordLinkTimeout(0);
+        lag.recordSilentMembers(0);
 
         assertThat(LongStream.of(0, 45, 60, 75, 90, 3_600)
                         .map(TimeUnit.SECONDS::toNanos)
                         .map(lag::getLagNanos)
                         .map(TimeUnit.NANOSECONDS::toMillis))
                 .containsExactly(60L, 60L, 40L, 20L, 0L, 0L);
+    }
+
+    @Test
+    void lagEndsIfTheSilentMembersAnswerAgain() {
+        RebuildingLag lag = new RebuildingLag(0);
+        lag.recordSilentMembers(3);
+        assertThat(lag.getLagNanos(0)).isPositive();
+
+        lag.recordSilentMembers(0);
+        assertThat(lag.getLagNanos(0)).isZero();
     }
 
     @Test
