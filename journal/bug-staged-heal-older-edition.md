@@ -24,4 +24,7 @@ coordinates, and the returned nodes deny. Each node now advertises where it take
 
 **Tests.** `NameTest.twoColorsThatMissedAnEditionDoNotOutvoteTheThird` places the copies as that partition would.
 `SilentReplicaTest.nodesThatTakeThemselvesForReplicasDoNotDenyAnInsertThatOmittedThem` inserts during the partition, and probes every node.
-`twoColorsThatAnInsertOmittedDoNotOutvoteAThirdThatRefuses` resolves a name there. It replaces an expected failure that wrote to the disks directly, and so bypassed the insert.
+`twoColorsThatAnInsertOmittedDoNotOutvoteAThirdThatRefuses` resolves a name there.
+
+**Open.** With the reports dropped, a simulation still gives older editions if the third path refuses. Requiring all three answers would let one refusing node
+block a name. `NameTest.twoColorsThatMissedAnEditionDoNotOutvoteAThirdThatRefuses` is expected to fail.

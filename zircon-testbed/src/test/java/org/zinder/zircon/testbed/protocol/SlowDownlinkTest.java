@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
@@ -20,6 +21,7 @@ import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
+import org.zinder.zircon.testbed.simulation.PartitionDirection;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
@@ -144,6 +146,18 @@ class SlowDownlinkTest {
             network.runFor(Duration.ofMinutes(1));
 
             assertThat(results).hasSize(150).containsOnly(InsertResult.SAVED);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a stall counts as a low capacity", withExceptions = AssertionError.class)
+    void burstOfInsertsWithinTheCapacityOutlastsAShortOutage() {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
+            List<InsertResult> results = startInsertsOnSlowLink(network, 150);
+            network.partition(List.of(network.getNodes().getLast()), PartitionDirection.BOTH);
+            network.runFor(Duration.ofSeconds(5));
+
+            assertThat(results).doesNotContain(InsertResult.RETRY_LATER);
         }
     }
 

@@ -107,6 +107,31 @@ class StoreEvidenceTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "copied stores need 11 votes", withExceptions = AssertionError.class)
+    void networkWithFullNodesWorksAfterAllItsStoresAreCopied() {
+        try (Archive archive = new Archive(1, 16, SimulatedNetwork::useSingleShard)) {
+            List<SimulatedNode> nodes = archive.network.getNodes();
+            archive.preloadChunks(200);
+            nodes.forEach(node ->
+                    node.getChunkStore().setCapacityBytes(node.getChunkStore().getUsedBytes() * 4 / 5));
+            nodes.forEach(SimulatedNode::restart);
+            archive.network.runFor(SETTLE_TIME.multipliedBy(2));
+            List<ChunkKey> deniedKeys = Stream.generate(
+                            () -> archive.createChunk().getKey())
+                    .limit(40)
+                    .filter(key -> FetchResult.NOT_FOUND.equals(archive.network.fetch(archive.drawNode(), key)))
+                    .toList();
+            nodes.forEach(SimulatedNode::stop);
+            nodes.forEach(node -> node.getChunkStore().changeStoreId());
+            nodes.forEach(SimulatedNode::start);
+            archive.network.runFor(SETTLE_TIME);
+
+            assertThat(deniedKeys)
+                    .allMatch(key -> FetchResult.NOT_FOUND.equals(archive.network.fetch(archive.drawNode(), key)));
+        }
+    }
+
     /** A node with a few slots narrows its radius. One with none stays in the replica set, and refuses the chunk. */
     @ParameterizedTest
     @CsvSource({"10, 0", "0, 0", "0, 120"})
