@@ -9,3 +9,6 @@
   space, dropped the ACL of a world-readable file, and kept the directory's default ACL.
 - **Cost:** A program that uses `Downloader` without `--enable-native-access` gets a warning from the JVM.
 - **Tests:** `DownloadStagingTest.replacedFileKeepsItsGroup` and `ReplacedFileTest`.
+
+A further test found that an empty mask disables a denying ACL, and that a path with invalid UTF-8 hid the ACL. If the group or the ACL cannot be kept,
+only the owner now has access (`ReplacedFileTest.onlyTheOwnerKeepsAccessIfTheAclIsUnreadable`).

@@ -17,3 +17,18 @@ fixes of 0.3.0, so no difference can be attributed to one change. The VM's proce
 | CPU time of the whole run | 1 | 491, 527, 501 s | 513, 560, 558 s |
 
 No request was refused or failed, and no answer was wrong.
+
+## The later fixes
+
+5974969f and e21fa540 ran alternately on the same kind of VM, three times each. The commands had 36 nodes, 120 cold chunks at 2 a second, 10 s of
+warm-up, and a crash at 18 of 36 s. The candidate has the reports of omitted replicas, and the lag that nodes assume after a mass failure.
+
+| Measure | Samples per run | 5974969f | e21fa540 |
+|---|---|---|---|
+| Insert p50 before the crash | 81 to 95 | 1.28, 1.21, 1.29 s | 1.28, 1.32, 1.28 s |
+| Insert p50 around and after it | 89 to 104 | 1.60, 1.51, 1.65 s | 2.09, 1.73, 1.62 s |
+| Slowest insert | | 11.5, 9.4, 12.1 s | 10.6, 20.3, 9.0 s |
+| Slowest chunk | | 1.5, 0.6, 1.3 s | 1.2, 2.2, 2.0 s |
+| CPU time of the whole run | 1 | 264, 261, 264 s | 252, 287, 271 s |
+
+Again no request was refused or failed.

@@ -72,7 +72,8 @@ public final class LocalFiles {
             Set<PosixFilePermission> permissions = attributes.permissions();
             boolean hasSameGroup = trySetGroup(source, attributes.group());
             if (!PosixAcl.tryCopyAcl(destination, source) || !hasSameGroup) {
-                permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+                // The lost group or ACL may have denied access to some of the other users.
+                permissions.removeAll(PosixFilePermissions.fromString("---rwxrwx"));
             }
             // A file system without permissions gives all files the same ones, and refuses to set any.
             if (!permissions.equals(Files.getPosixFilePermissions(source))) {

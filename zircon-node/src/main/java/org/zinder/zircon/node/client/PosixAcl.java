@@ -25,6 +25,10 @@ final class PosixAcl {
         if (!"Linux".equals(System.getProperty("os.name"))) {
             return true;
         }
+        if (!template.toFile().exists()) {
+            // The path has bytes that its string cannot represent.
+            return false;
+        }
         byte[] acl = readAcl(template);
         return Arrays.equals(acl, readAcl(file)) || tryWriteAcl(file, acl);
     }

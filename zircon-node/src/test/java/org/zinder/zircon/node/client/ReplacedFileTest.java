@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -31,6 +32,17 @@ class ReplacedFileTest {
         LocalFiles.replaceFile(source, destination);
 
         assertThat(Files.getAttribute(destination, "unix:ino")).isEqualTo(inode);
+    }
+
+    @Test
+    void onlyTheOwnerKeepsAccessIfTheAclIsUnreadable(@TempDir Path directory) throws IOException {
+        Path source = Files.writeString(directory.resolve("source"), "new");
+        Path destination = Files.writeString(Path.of(URI.create(directory.toUri() + "%FF")), "old");
+        Files.setPosixFilePermissions(destination, PosixFilePermissions.fromString("rw-r--r--"));
+
+        LocalFiles.replaceFile(source, destination);
+
+        assertThat(Files.getPosixFilePermissions(destination)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
     @ParameterizedTest

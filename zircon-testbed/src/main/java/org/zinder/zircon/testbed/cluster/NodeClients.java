@@ -25,7 +25,9 @@ public final class NodeClients implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
     /** Longer than the 60 s after which a node answers an insert with retry-later. */
-    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(70);
+    private static final Duration INSERT_TIMEOUT = Duration.ofSeconds(70);
+
+    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(60);
 
     private static final JsonMapper MAPPER = new JsonMapper();
 
@@ -60,7 +62,7 @@ public final class NodeClients implements AutoCloseable {
     public HttpResponse<byte[]> putChunk(ClusterNode node, byte[] bytes) throws IOException, InterruptedException {
         return client.send(
                 createRequest(node, "/v1/chunks")
-                        .timeout(CHUNK_TIMEOUT)
+                        .timeout(INSERT_TIMEOUT)
                         .PUT(BodyPublishers.ofByteArray(bytes))
                         .build(),
                 BodyHandlers.ofByteArray());
