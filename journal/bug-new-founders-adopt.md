@@ -13,6 +13,8 @@
 A second independent test then stated a count for two survivors and 14 new nodes, and most absent keys stayed at retry-later. So the rule
 applies only once there are 12 founders (`newNodesFoundTogetherWithTwoSurvivors`).
 
+A third test repeated the first case and got 404 again. The rule had missed survivors with empty stores, so it now covers every node that founds again.
+
 **Cost.** Such a node is ready up to 35 s later.
 
 **Test.** `DenialEvidenceTest.nodesThatJoinRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders`.

@@ -75,6 +75,7 @@ final class Quorum {
     private QuorumNotice notice;
     private boolean mayFound = true;
     private boolean wasFounding;
+    private boolean foundsAgain;
     private boolean hasQuorum;
     private boolean sponsored;
     private boolean observedSizeTest;
@@ -155,6 +156,7 @@ final class Quorum {
                     || (phase == RosterPhase.JOINING
                             && host.scheduler().getNanoTime() - startedAtNanos > MIN_REFOUNDING_UPTIME_NANOS)) {
                 phase = RosterPhase.FOUNDING;
+                foundsAgain = true;
                 intactTickCount = 0;
                 roster.removeAllMembers();
             }
@@ -260,8 +262,9 @@ final class Quorum {
         setPhase(selectPhase(received));
         int level = switch (phase) {
             case NEW -> 0;
-            // New nodes must not found with one that has chunks, since they cannot tell which holders are absent.
-            case FOUNDING -> host.chunkStore().getChunkCount() > 0 && hasEnoughFounders(received) ? 1 : 0;
+            // New nodes must not found where chunks may exist, since they cannot tell which holders are absent.
+            case FOUNDING ->
+                (foundsAgain || host.chunkStore().getChunkCount() > 0) && hasEnoughFounders(received) ? 1 : 0;
             // The level tells a node that was too late to found from a wiped one.
             case JOINING -> wasFounding ? 1 : 0;
             case ESTABLISHED -> roster.computeLevel(observedSizeTest);

@@ -397,11 +397,18 @@ class DenialEvidenceTest {
         }
     }
 
-    @Test
-    void nodesThatJoinRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatJoinRightAfterAStatedNodeCountDoNotDenyAChunkOfAbsentHolders(boolean isOnlyChunk) {
         try (Archive archive = createArchive(36)) {
             SimulatedNetwork network = archive.network;
             archive.preloadChunks(20);
+            if (isOnlyChunk) {
+                for (ChunkKey key : archive.keys.subList(1, 20)) {
+                    archive.listHolders(key)
+                            .forEach(node -> node.getChunkStore().removeChunk(key));
+                }
+            }
             archive.keys.subList(1, 20).clear();
             offerBulletin(archive, Bulletin.INITIAL.createSuccessor().withNodeCount(36));
             network.runFor(Duration.ofSeconds(3));
