@@ -12,6 +12,7 @@ holders, the others then gave 404.
 They lost the [report of the key](bug-moving-partition-denial.md) in the outage, and now save it within 2 s. If they had listed the key, they only
 withheld their own votes, and now veto while all its holders are absent.
 
-**Cost.** Up to one more write of `state.json` in 2 s, while inserts omit the node.
+**Cost.** Up to one more write of `state.json` in 2 s, while inserts omit the node. Ranking by radii is costly: without
+a cache of the ranks, `CapacityTest` took over five times as long.
 
 **Test.** Each of the three cases of `StoreEvidenceTest.formerCustodiansDoNotDenyAChunkWhoseAbsentHoldersAreBeyondFullNodes` fails without its part of the fix.

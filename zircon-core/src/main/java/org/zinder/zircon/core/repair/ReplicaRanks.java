@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.repair;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -10,23 +11,42 @@ import org.zinder.zircon.core.model.ArcSet;
 final class ReplicaRanks {
     private ReplicaRanks() {}
 
-    /** The keys for which the node at {@code location} is among the {@code rankCount} closest whose radius covers them. */
-    static ArcSet findArcs(List<Long> sortedLocations, Map<Long, Long> radiiByLocation, long location, int rankCount) {
-        if (radiiByLocation.isEmpty()) {
-            return ArcSet.of(findClosestArc(sortedLocations, location, rankCount));
+    /** The keys in {@code arcs} for which the node at {@code location} is among the {@code rankCount} closest that cover them. */
+    static ArcSet findArcs(
+            ArcSet arcs, List<Long> sortedLocations, Map<Long, Long> radiiByLocation, long location, int rankCount) {
+        Arc coveredArc = getCoveredArc(radiiByLocation, location);
+        if (!arcs.overlaps(coveredArc)) {
+            return ArcSet.EMPTY;
         }
-        List<ArcSet> outrankedArcs = sortedLocations.stream()
-                .filter(other -> other != location)
-                .map(other -> getCoveredArcs(radiiByLocation, other)
-                        .intersect(ArcSet.of(findClosestArc(List.of(location), other, 1))))
+        // The nodes with space bound the result, which spares most of the set operations below.
+        List<Long> unlimitedLocations = sortedLocations.stream()
+                .filter(other -> !radiiByLocation.containsKey(other))
                 .toList();
-        return getCoveredArcs(radiiByLocation, location).without(ArcSet.findCoveredArcs(outrankedArcs, rankCount));
+        Arc closestArc = findClosestArc(unlimitedLocations, location, rankCount);
+        if (!arcs.overlaps(closestArc)) {
+            return ArcSet.EMPTY;
+        }
+        ArcSet bound = arcs.intersect(ArcSet.of(closestArc)).intersect(ArcSet.of(coveredArc));
+        if (unlimitedLocations.size() == sortedLocations.size()) {
+            return bound;
+        }
+        List<ArcSet> outrankedArcs = new ArrayList<>();
+        for (long other : sortedLocations) {
+            Arc otherArc = getCoveredArc(radiiByLocation, other);
+            Arc closerArc = findClosestArc(List.of(location), other, 1);
+            if (other != location && bound.overlaps(otherArc) && bound.overlaps(closerArc)) {
+                outrankedArcs.add(ArcSet.of(otherArc).intersect(ArcSet.of(closerArc)));
+            }
+        }
+        return outrankedArcs.size() < rankCount
+                ? bound
+                : bound.without(ArcSet.findCoveredArcs(outrankedArcs, rankCount));
     }
 
-    private static ArcSet getCoveredArcs(Map<Long, Long> radiiByLocation, long location) {
+    private static Arc getCoveredArc(Map<Long, Long> radiiByLocation, long location) {
         return radiiByLocation.get(location) instanceof Long radius
-                ? ArcSet.of(Arc.around(location, radius, radius))
-                : ArcSet.WHOLE_RING;
+                ? Arc.around(location, radius, radius)
+                : Arc.WHOLE_RING;
     }
 
     /** The arc in which {@code location} is closer than all but {@code rankCount} - 1 of the other sorted locations. */

@@ -3,7 +3,9 @@ package org.zinder.zircon.core.repair;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,10 +49,18 @@ final class ViewHistory {
     private List<List<Long>> viewLocationsByColor = List.of();
     private Map<Long, Long> viewRadiiByLocation = Map.of();
 
+    /** Caches of the absent nodes' ranks, in each snapshot and in {@link #indexedView}. Among full nodes they are costly. */
+    private final IdentityHashMap<ViewSnapshot, Map<Long, ArcSet>> replicaArcsBySnapshot = new IdentityHashMap<>();
+
+    private final Map<Long, ArcSet> nearArcsByLocation = new HashMap<>(0);
+
     /** {@code exposedArcs} are those in which this node could not reach all replicas, and so may have missed inserts. */
     private record Entry(ViewSnapshot snapshot, ArcSet exposedArcs, long createdAtNanos) {
         Entry intersect(ArcSet arcs) {
             List<Arc> remaining = ArcSet.of(snapshot.arcs()).intersect(arcs).listArcs();
+            if (remaining.equals(snapshot.arcs())) {
+                return this;
+            }
             return new Entry(
                     new ViewSnapshot(remaining, snapshot.locationsByColor(), snapshot.radiiByLocation()),
                     exposedArcs,
@@ -127,6 +137,7 @@ final class ViewHistory {
                         initialSnapshots.getLast().locationsByColor().stream()
                                 .flatMap(locations -> locations.stream()
                                         .filter(location -> ReplicaRanks.findArcs(
+                                                        ArcSet.WHOLE_RING,
                                                         locations,
                                                         initialSnapshots
                                                                 .getLast()
@@ -152,7 +163,11 @@ final class ViewHistory {
                     .flatMap(locations -> locations.stream()
                             .filter(location -> !presentLocations.contains(location))
                             .map(location -> ReplicaRanks.findArcs(
-                                    locations, snapshot.radiiByLocation(), location, 2 * replicaCount / Color.COUNT)))
+                                    ArcSet.WHOLE_RING,
+                                    locations,
+                                    snapshot.radiiByLocation(),
+                                    location,
+                                    2 * replicaCount / Color.COUNT)))
                     .toList();
             knownArcs = knownArcs.union(ArcSet.of(snapshot.arcs()));
             depletedArcs = depletedArcs.union(
@@ -270,6 +285,11 @@ final class ViewHistory {
      */
     private Map<Long, ArcSet> findAbsentReplicas(ViewSnapshot snapshot, Set<Long> presentLocations) {
         int rankCount = context.getView().getReplicaCount() / Color.COUNT;
+        if (replicaArcsBySnapshot.size() > 3 * MAX_VIEW_COUNT) {
+            replicaArcsBySnapshot.clear();
+        }
+        Map<Long, ArcSet> replicaArcsByLocation =
+                replicaArcsBySnapshot.computeIfAbsent(snapshot, _ -> new HashMap<>(0));
         Map<Long, ArcSet> absentArcs = new LinkedHashMap<>();
         for (Color color : Color.ALL) {
             List<Long> locations = snapshot.locationsByColor().get(color.getIndex());
@@ -277,12 +297,21 @@ final class ViewHistory {
                 if (presentLocations.contains(location)) {
                     continue;
                 }
-                ArcSet replicaArcs = ReplicaRanks.findArcs(locations, snapshot.radiiByLocation(), location, rankCount);
-                if (snapshot.arcs().stream().anyMatch(replicaArcs::overlaps)) {
+                ArcSet replicaArcs = replicaArcsByLocation.computeIfAbsent(
+                        location,
+                        _ -> ReplicaRanks.findArcs(
+                                ArcSet.of(snapshot.arcs()),
+                                locations,
+                                snapshot.radiiByLocation(),
+                                location,
+                                rankCount));
+                if (!replicaArcs.isEmpty()) {
                     List<Long> viewLocations = getViewLocationsByColor().get(color.getIndex());
-                    ArcSet nearArcs =
-                            ReplicaRanks.findArcs(viewLocations, viewRadiiByLocation, location, 2 * rankCount);
-                    absentArcs.put(location, replicaArcs.intersect(nearArcs).intersect(ArcSet.of(snapshot.arcs())));
+                    ArcSet nearArcs = nearArcsByLocation.computeIfAbsent(
+                            location,
+                            _ -> ReplicaRanks.findArcs(
+                                    ArcSet.WHOLE_RING, viewLocations, viewRadiiByLocation, location, 2 * rankCount));
+                    absentArcs.put(location, replicaArcs.intersect(nearArcs));
                 }
             }
         }
@@ -294,6 +323,7 @@ final class ViewHistory {
         NeighborView view = context.getView();
         if (view != indexedView) {
             indexedView = view;
+            nearArcsByLocation.clear();
             viewRadiiByLocation = view.getAllNodes().stream()
                     .mapToObj(view::getNode)
                     .filter(node -> node.range().radius() != StorageRange.UNLIMITED_RADIUS)
