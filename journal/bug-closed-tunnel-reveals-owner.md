@@ -10,7 +10,7 @@ precision of 98% to 100%.
 **Fix.** An unused tunnel that breaks counts for its guard until its regular expiry, so the replacement goes through another
 guard. A random delay was not built, because it would leave a node short of tunnels after a mass failure.
 
-**Test.** `AuditTest.closingATunnelDoesNotRevealItsOwner`, in which the precision fell to 53%. `ownerGuessesStayFarBelowTheirControls`
+**Test.** `OriginAuditTest.closingATunnelDoesNotRevealItsOwner`, in which the precision fell to 53%. `ownerGuessesStayFarBelowTheirControls`
 used the old figure to show that the observer notices immediate reactions. A control with the old behavior now shows that.
 
 **Cost.** A guard whose two tunnels broke may carry none for up to 15 minutes, so a file then uses five guards. The effect on

@@ -17,7 +17,7 @@ neighbor, and their mean delay is 15 minutes instead of 20.
 | `mixed`, 1,000 nodes | 100 / 93.5, at eb7b34eb | 68.6 / 68.1 |
 | `reference`, 1,000 nodes | 64.7 / 64.5, pooled | 67.1 / 65.0 |
 
-**Tests.** `AuditTest.decoysAlsoCoverTheSlowNodesOfAMixedNetwork`, whose network gave 86.8% before, and `DecoySchedulerTest`.
+**Tests.** `MixedOriginAuditTest.decoysAlsoCoverTheSlowNodesOfAMixedNetwork`, whose network gave 86.8% before, and `DecoySchedulerTest`.
 
 **Cost.** Slow nodes now download decoys. The bound on a node's decoy bytes is 2.7 times as high (computed). The effect on
 latency was not measured. Nodes of 0.2.0 ignore the offers.
@@ -30,7 +30,7 @@ takes 3.5 MB/s, which each node would have to send all the time: 300 GB a day, a
 
 The guess from the handshake's timing, whose limit is 60%, was 62.3% of 345 trials on `mixed` at 200 nodes, with and without
 the fix, and 56.9% of 1,810 at 1,000 nodes. The audit measures it on an idle network. With the patch's decoys running, it was
-86.8%. `audit origin` now reports that figure during downloads too (`AuditTest.handshakeTimingDuringDownloads…`, expected to fail). An owner
+86.8%. `audit origin` now reports that figure during downloads too (`OriginAuditTest.handshakeTimingDuringDownloads…`, expected to fail). An owner
 closes a used tunnel as soon as its replacement exists. Delaying that close was not built, because the count and the download itself reveal the owner anyway.
 
 The 51% to 52% of cache timing are within their limit of 55%. A hit replays the first fetch's latency, including a wait at the holder

@@ -8,13 +8,11 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.testbed.audit.Classifier.Sample;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 
 class AuditTest {
     private static final AuditOptions OPTIONS = new AuditOptions(200, 200, 1, NetworkProfile.REFERENCE, 1);
-    private static List<Finding> originFindings = List.of();
 
     @ParameterizedTest
     @EnumSource(names = {"READERS", "COUNTING", "EXIT"})
@@ -35,73 +33,6 @@ class AuditTest {
                 .hasSize(3)
                 .allMatch(Finding::isPassed)
                 .allMatch(finding -> finding.control().value() > 0.7);
-    }
-
-    /** A close right after a handshake raises the guess from timing above 90%. */
-    @Test
-    void ownerGuessesStayFarBelowTheirControls() throws Exception {
-        List<Finding> findings = getOriginFindings();
-
-        // This control replaces a closed tunnel at once, so a low figure means that the observer misses immediate
-        // reactions.
-        assertThat(findings.getLast().control().value()).isGreaterThan(0.9);
-        assertThat(findings)
-                .filteredOn(finding ->
-                        finding.limit() != null && finding.description().startsWith("owner"))
-                .hasSize(3)
-                .allSatisfy(finding -> {
-                    assertThat(finding.measured().value()).isLessThan(0.7);
-                    assertThat(finding.control().value()).isGreaterThan(0.7);
-                });
-        // The test set has only about 80 downloads, so the standard error of this precision is 8 points.
-        assertThat(findings)
-                .filteredOn(finding -> finding.description().endsWith("50% recall"))
-                .singleElement()
-                .satisfies(finding -> {
-                    assertThat(finding.measured().value()).isLessThan(0.88);
-                    assertThat(finding.control().value()).isGreaterThan(0.95);
-                });
-    }
-
-    /** The limit is the audit's 70% plus a margin for the sampling error of 200 downloads. */
-    @Test
-    void decoysAlsoCoverTheSlowNodesOfAMixedNetwork() throws Exception {
-        assertThat(Experiment.ORIGIN.run(new AuditOptions(200, 400, 1, NetworkProfile.MIXED, 1)))
-                .filteredOn(finding -> finding.description().endsWith("50% recall"))
-                .singleElement()
-                .satisfies(finding -> {
-                    assertThat(finding.measured().value()).isLessThan(0.8);
-                    assertThat(finding.control().value()).isGreaterThan(0.9);
-                });
-    }
-
-    @Test
-    void closingATunnelDoesNotRevealItsOwner() throws Exception {
-        assertThat(getOriginFindings().getLast().measured().value()).isLessThan(0.7);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "some guard links relay nothing, so a link with few tunnels has mostly its owner's",
-            withExceptions = AssertionError.class)
-    void countingTunnelsDoesNotRevealTheirOwner() throws Exception {
-        assertThat(getOriginFindings())
-                .filteredOn(finding -> finding.description().contains("number of tunnels"))
-                .singleElement()
-                .satisfies(finding -> assertThat(finding.measured().value()).isLessThan(0.7));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "an owner closes a used tunnel as soon as its replacement exists",
-            withExceptions = AssertionError.class)
-    void handshakeTimingDuringDownloadsDoesNotRevealTheOwner() throws Exception {
-        Finding finding = getOriginFindings().stream()
-                .filter(candidate -> candidate.description().endsWith("during downloads"))
-                .findFirst()
-                .orElseThrow();
-
-        assertThat(finding.measured().value()).isLessThanOrEqualTo(0.6);
     }
 
     @Test
@@ -155,13 +86,6 @@ class AuditTest {
         assertThat(Classifier.measurePrecision(noise).value()).isBetween(0.45, 0.55);
         assertThat(Classifier.measureBalancedAccuracy(signal).value()).isBetween(0.72, 0.77);
         assertThat(Classifier.measurePrecision(signal).value()).isEqualTo(1);
-    }
-
-    private static List<Finding> getOriginFindings() throws Exception {
-        if (originFindings.isEmpty()) {
-            originFindings = Experiment.ORIGIN.run(OPTIONS);
-        }
-        return originFindings;
     }
 
     private static double measureModelPrecision(List<Sample> samples) {

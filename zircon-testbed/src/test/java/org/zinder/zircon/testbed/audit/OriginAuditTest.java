@@ -1,0 +1,75 @@
+package org.zinder.zircon.testbed.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinder.zircon.testbed.impairment.NetworkProfile;
+
+class OriginAuditTest {
+    private static final AuditOptions OPTIONS = new AuditOptions(200, 200, 1, NetworkProfile.REFERENCE, 1);
+    private static List<Finding> originFindings = List.of();
+
+    /** A close right after a handshake raises the guess from timing above 90%. */
+    @Test
+    void ownerGuessesStayFarBelowTheirControls() throws Exception {
+        List<Finding> findings = getOriginFindings();
+
+        // This control replaces a closed tunnel at once, so a low figure means that the observer misses immediate
+        // reactions.
+        assertThat(findings.getLast().control().value()).isGreaterThan(0.9);
+        assertThat(findings)
+                .filteredOn(finding ->
+                        finding.limit() != null && finding.description().startsWith("owner"))
+                .hasSize(3)
+                .allSatisfy(finding -> {
+                    assertThat(finding.measured().value()).isLessThan(0.7);
+                    assertThat(finding.control().value()).isGreaterThan(0.7);
+                });
+        // The test set has only about 80 downloads, so the standard error of this precision is 8 points.
+        assertThat(findings)
+                .filteredOn(finding -> finding.description().endsWith("50% recall"))
+                .singleElement()
+                .satisfies(finding -> {
+                    assertThat(finding.measured().value()).isLessThan(0.88);
+                    assertThat(finding.control().value()).isGreaterThan(0.95);
+                });
+    }
+
+    @Test
+    void closingATunnelDoesNotRevealItsOwner() throws Exception {
+        assertThat(getOriginFindings().getLast().measured().value()).isLessThan(0.7);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "some guard links relay nothing, so a link with few tunnels has mostly its owner's",
+            withExceptions = AssertionError.class)
+    void countingTunnelsDoesNotRevealTheirOwner() throws Exception {
+        assertThat(getOriginFindings())
+                .filteredOn(finding -> finding.description().contains("number of tunnels"))
+                .singleElement()
+                .satisfies(finding -> assertThat(finding.measured().value()).isLessThan(0.7));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an owner closes a used tunnel as soon as its replacement exists",
+            withExceptions = AssertionError.class)
+    void handshakeTimingDuringDownloadsDoesNotRevealTheOwner() throws Exception {
+        Finding finding = getOriginFindings().stream()
+                .filter(candidate -> candidate.description().endsWith("during downloads"))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(finding.measured().value()).isLessThanOrEqualTo(0.6);
+    }
+
+    private static List<Finding> getOriginFindings() throws Exception {
+        if (originFindings.isEmpty()) {
+            originFindings = Experiment.ORIGIN.run(OPTIONS);
+        }
+        return originFindings;
+    }
+}
