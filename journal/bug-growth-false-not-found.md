@@ -12,4 +12,4 @@ only with each other, and took that as evidence of absence.
 
 **Cost.** A new node abstains until its predecessors have answered. `state.json` is written more often.
 
-**Test.** `DenialEvidenceTest.growthThatOutrunsRepairCausesNoDenial`.
+**Test.** `GrowthEvidenceTest.growthThatOutrunsRepairCausesNoDenial`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 18 MiB while a node catches up. Beside stores of over 50 GB it still abstains on a part of its arcs.
 
-**Test.** `DenialEvidenceTest.newNodeDeniesAbsentKeysBesideMoreKeysThanItKeepsInFull`.
+**Test.** `LargeStoreTest.newNodeDeniesAbsentKeysBesideMoreKeysThanItKeepsInFull`.

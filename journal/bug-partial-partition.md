@@ -15,4 +15,4 @@ an insert is refused if two colors each miss two replicas, because a wrong answe
 **Cost.** By calculation, about 6% of the inserts get retry-later in the 20 s after a fifth crashes. A large partial partition stops inserts and names.
 
 **Test.** In `DenialEvidenceTest`: `partialPartitionCausesNoDenial`, `nodeThatHasJustLostTheReplicasOfTwoColorsAcknowledgesNothing`
-and `sidesThatGrewInAPartialPartitionAreNotBothAuthoritativeOnceItIsComplete`.
+and `GrowthEvidenceTest.sidesThatGrewInAPartialPartitionAreNotBothAuthoritativeOnceItIsComplete`.

@@ -73,22 +73,10 @@ class DenialEvidenceTest {
         node.start();
     }
 
-    private static List<SimulatedNode> createNodes(SimulatedNetwork network, int count) {
+    static List<SimulatedNode> createNodes(SimulatedNetwork network, int count) {
         return Stream.generate(() -> network.createNode(Role.PUBLISHER))
                 .limit(count)
                 .toList();
-    }
-
-    @Test
-    void growthThatOutrunsRepairCausesNoDenial() {
-        try (Archive archive = createArchive(16)) {
-            archive.preloadChunks(1000);
-            archive.network.addNodes(384, Role.PUBLISHER);
-
-            assertThat(archive.fetchSavedChunks(archive.drawNodes(60), 20))
-                    .doesNotContain(FetchResult.NOT_FOUND)
-                    .anyMatch(FetchResult.Found.class::isInstance);
-        }
     }
 
     @Test
@@ -572,21 +560,6 @@ class DenialEvidenceTest {
     }
 
     @Test
-    void newNodeDeniesAbsentKeysBesideMoreKeysThanItKeepsInFull() {
-        try (Archive archive = new Archive(1, 16, SimulatedNetwork::useSingleShard)) {
-            archive.preloadChunks(300_000);
-            archive.network.addNodes(8, Role.PUBLISHER);
-            archive.network.runUntilReady(Duration.ofMinutes(10));
-            archive.network.runFor(Duration.ofMinutes(2));
-
-            assertThat(Stream.generate(() -> archive.network.fetch(
-                                    archive.drawNode(), archive.createChunk().getKey()))
-                            .limit(100))
-                    .containsOnly(FetchResult.NOT_FOUND);
-        }
-    }
-
-    @Test
     void nodesThatJoinInTheFirstSecondsOfAPartitionAcknowledgeNothing() {
         try (Archive archive = createArchive(24)) {
             SimulatedNetwork network = archive.network;
@@ -631,25 +604,6 @@ class DenialEvidenceTest {
             network.partition(archive.listHolders(chunk.getKey()), PartitionDirection.BOTH);
 
             assertThat(archive.fetchSavedChunks(unreachable, 90)).doesNotContain(FetchResult.NOT_FOUND);
-        }
-    }
-
-    @Test
-    void sidesThatGrewInAPartialPartitionAreNotBothAuthoritativeOnceItIsComplete() {
-        try (Archive archive = createArchive(16)) {
-            SimulatedNetwork network = archive.network;
-            List<SimulatedNode> bridges = List.copyOf(network.getNodes());
-            List<SimulatedNode> added = createNodes(network, 56);
-            List<SimulatedNode> cutOff = new ArrayList<>(added.subList(0, 28));
-            network.partition(cutOff, PartitionDirection.BOTH, bridges);
-            network.startGradually(added);
-            network.runFor(SETTLE_TIME.multipliedBy(2));
-            cutOff.addAll(bridges.subList(0, 8));
-            network.partition(cutOff, PartitionDirection.BOTH);
-            network.runFor(SETTLE_TIME);
-
-            assertThat(List.of(archive.insertChunk(added.getFirst()), archive.insertChunk(added.getLast())))
-                    .contains(false);
         }
     }
 
