@@ -4,8 +4,8 @@
 
 **Symptom.** With the publisher cut off for 5 s, 79 of 200 concurrent `PUT /v1/chunks` got 503. Before, all were saved within 9 s. Files are not affected.
 
-**Cause.** `InsertBacklog` extrapolates the rate of the first 4 s, and cannot tell a stall from a slow line.
+**Cause.** `InsertBacklog` extrapolated the rate of the first 4 s, and could not tell a stall from a slow line.
 
-**Why it stays.** The refusal loses nothing and can be retried, while unlimited inserts slowed all other transfers. No fix was tried.
+**Fix.** The rate leaves out each interval of over 3 s without a new insert. A line that slow refuses nothing early, and its excess inserts time out.
 
-**Test.** `SlowDownlinkTest.burstOfInsertsWithinTheCapacityOutlastsAShortOutage`, expected to fail.
+**Test.** `SlowDownlinkTest.burstOfInsertsWithinTheCapacityOutlastsAShortOutage`.

@@ -9,4 +9,4 @@
 - **Tests.** `RequestSchedulingTest.singleChunksDoNotStarveAFile` and
   `SlowDownlinkTest.excessSingleChunksAreRefusedAndTheOthersArrive`. `excessInsertsAreRefusedAtOnce` and
   `burstOfInsertsWithinTheCapacityIsSaved` cover the inserts.
-- **Cost.** A stall of 4 s refuses the single inserts that wait behind 64 others, those of an edition included.
+- **Cost.** The refused inserts may include those of an edition. The first version also [took an outage for a slow line](bug-outage-refuses-inserts.md).

@@ -17,14 +17,33 @@ final class InsertBacklog {
     /** This many inserts may wait at any rate, as while tunnels are replaced. */
     private static final int MIN_WAITING_COUNT = 64;
 
+    /** A longer time without a new insert is an outage, which says nothing about the capacity. */
+    private static final long MAX_SEND_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
     private long sentCount;
+    private long lastSentAtNanos;
+
+    /** The sum of the intervals between the sent inserts, without outages. */
+    private long sendTimeNanos;
 
     void recordSubmission(Request request) {
         request.sentInsertCountAtSubmission = sentCount;
+        request.sendTimeAtSubmissionNanos = getSendTimeNanos(request.submittedAtNanos);
     }
 
     void recordFirstAttempt(Request request) {
-        sentCount += isLimited(request) ? 1 : 0;
+        if (isLimited(request)) {
+            sendTimeNanos = getSendTimeNanos(request.firstSentAtNanos);
+            lastSentAtNanos = request.firstSentAtNanos;
+            sentCount++;
+        }
+    }
+
+    private long getSendTimeNanos(long nowNanos) {
+        long intervalNanos = nowNanos - lastSentAtNanos;
+        return sentCount == 0 || intervalNanos > MAX_SEND_INTERVAL_NANOS
+                ? sendTimeNanos
+                : sendTimeNanos + intervalNanos;
     }
 
     /** Fails each insert that would wait too long at the rate since its submission. {@code requests} is oldest first. */
@@ -35,7 +54,8 @@ final class InsertBacklog {
                 continue;
             }
             long waitedNanos = nowNanos - request.submittedAtNanos;
-            long intervalNanos = waitedNanos / Math.max(1, sentCount - request.sentInsertCountAtSubmission);
+            long intervalNanos = (getSendTimeNanos(nowNanos) - request.sendTimeAtSubmissionNanos)
+                    / Math.max(1, sentCount - request.sentInsertCountAtSubmission);
             if (waitingCount >= MIN_WAITING_COUNT
                     && waitedNanos >= MIN_SAMPLE_NANOS
                     && waitedNanos + waitingCount * intervalNanos > MAX_WAIT_NANOS) {

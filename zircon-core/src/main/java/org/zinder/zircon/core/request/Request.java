@@ -37,6 +37,7 @@ final class Request implements Cancellable {
     long firstSentAtNanos = Long.MAX_VALUE;
     long retryAtNanos;
     long sentInsertCountAtSubmission;
+    long sendTimeAtSubmissionNanos;
     long downlinkCongestedAtNanos;
 
     private final BiConsumer<Answer, ColorSet> callback;

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
 import org.zinder.zircon.core.message.FetchResult;
@@ -150,7 +149,6 @@ class SlowDownlinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a stall counts as a low capacity", withExceptions = AssertionError.class)
     void burstOfInsertsWithinTheCapacityOutlastsAShortOutage() {
         try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24)) {
             List<InsertResult> results = startInsertsOnSlowLink(network, 150);
@@ -158,6 +156,11 @@ class SlowDownlinkTest {
             network.runFor(Duration.ofSeconds(5));
 
             assertThat(results).doesNotContain(InsertResult.RETRY_LATER);
+
+            network.heal();
+            network.runFor(Duration.ofSeconds(55));
+
+            assertThat(results).hasSize(150).containsOnly(InsertResult.SAVED);
         }
     }
 
