@@ -20,11 +20,19 @@ first resolve rose from 0.82-0.85 to 0.92-0.95 s. With one color unusable among 
 
 **Fix of the cause.** If the third path also failed, the two misled colors still decided. A trace showed the mirror case too: a substitute
 coordinates, and the returned nodes deny. Each node now advertises where it takes itself for a replica, and the holders that reach it
-[report the keys](bug-moving-partition-denial.md) whose inserts omitted it. The wait for the third path stays, since such a report is not acknowledged.
+[report the keys](bug-moving-partition-denial.md) whose inserts omitted it. The wait for the third path stays.
 
 **Tests.** `NameTest.twoColorsThatMissedAnEditionDoNotOutvoteTheThird` places the copies as that partition would.
 `SilentReplicaTest.nodesThatTakeThemselvesForReplicasDoNotDenyAnInsertThatOmittedThem` inserts during the partition, and probes every node.
 `twoColorsThatAnInsertOmittedDoNotOutvoteAThirdThatRefuses` resolves a name there.
 
-**Open.** With the reports dropped, a simulation still gives older editions if the third path refuses. Requiring all three answers would let one refusing node
-block a name. `NameTest.twoColorsThatMissedAnEditionDoNotOutvoteAThirdThatRefuses` is expected to fail.
+**Fix for lost reports.** With the reports dropped, a simulation still gave not-found for an acknowledged edition if the third path refused.
+Requiring all three answers would let one refusing node block a name. Instead, a holder whose omitted neighbors could form the majority of two colors
+confirms its copy only after they have answered a probe, which follows the report on the same ordered stream.
+`SilentReplicaTest.twoColorsThatMissedAnEditionAndItsReportsDoNotOutvoteAThirdThatRefuses` fails without that. It replaces an expected failure
+that wrote the copies directly to the disks, and so assumed the acknowledgement that is now withheld.
+
+On 50 simulated nodes with seeds 1 to 6, all 1,200 inserts in the 20 s after a fifth crashed were saved, with and without this fix. Their p95 was 4.9 to 15.6 s
+against 5.0 to 14.9 s, and they left 12.05 copies against 12.01.
+
+**Limit.** By reading, an omitted node that has a link to no holder gets no report. It abstains once its survey has found the unreachable replicas.

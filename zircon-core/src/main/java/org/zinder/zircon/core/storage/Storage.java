@@ -237,9 +237,15 @@ public final class Storage {
             case StorageQuery.Store(StampedChunk stampedChunk, List<Long> recipientLocations) ->
                 handler.storeChunk(stampedChunk, local, answer -> {
                     if (answer instanceof StorageAnswer.Stored) {
-                        InsertNotifier.sendNotices(views, stampedChunk.getKey(), recipientLocations);
+                        InsertNotifier.sendNotices(
+                                views,
+                                client,
+                                stampedChunk.getKey(),
+                                recipientLocations,
+                                isReported -> callback.accept(isReported ? answer : FetchResult.RETRY_LATER));
+                    } else {
+                        callback.accept(answer);
                     }
-                    callback.accept(answer);
                     space.refreshIfOutdated();
                 });
             case StorageQuery.GetSpace() -> callback.accept(space.getLocalSpace());

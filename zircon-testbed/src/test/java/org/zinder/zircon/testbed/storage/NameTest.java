@@ -201,14 +201,7 @@ class NameTest {
 
     @Test
     void twoColorsThatMissedAnEditionDoNotOutvoteTheThird() {
-        assertThat(resolveMissedEdition(Interceptor.NONE)).allMatch(NameTest::isSecondEdition);
-    }
-
-    @Test
-    @ExpectedToFail(value = "two conclusive answers suffice", withExceptions = AssertionError.class)
-    void twoColorsThatMissedAnEditionDoNotOutvoteAThirdThatRefuses() {
-        assertThat(resolveMissedEdition(REFUSING_INTERCEPTOR))
-                .allMatch(result -> isSecondEdition(result) || Failure.RETRY_LATER.equals(result));
+        assertThat(resolveMissedEdition()).allMatch(NameTest::isSecondEdition);
     }
 
     private static boolean isSecondEdition(NameResult result) {
@@ -216,7 +209,7 @@ class NameTest {
     }
 
     /** While a partition heals in stages, the copies of two colors can be on nodes that their substitutes take for crashed. */
-    private static List<NameResult> resolveMissedEdition(Interceptor holderInterceptor) {
+    private static List<NameResult> resolveMissedEdition() {
         try (Archive archive = new Archive(1, 32)) {
             publishEditions(archive, 1);
             NameRecord second = new NameRecord(new Edition(2, createContent(archive)), 0);
@@ -224,10 +217,7 @@ class NameTest {
             List<SimulatedNode> bridges = archive.network.getNodes().stream()
                     .filter(node -> node.getMember().color().getIndex() >= 2)
                     .toList();
-            for (SimulatedNode node : bridges) {
-                node.setHostWrapper(host -> HostTap.wrapHost(host, holderInterceptor));
-                node.restart();
-            }
+            bridges.forEach(SimulatedNode::restart);
             archive.network.runFor(Duration.ofMinutes(2));
             archive.listReplicaSet(FIRST_SERIES_KEY).stream()
                     .filter(bridges::contains)

@@ -194,6 +194,45 @@ class SilentReplicaTest {
         }
     }
 
+    /** The control streams from the bridges stall, so the omitted nodes get no report. */
+    @Test
+    void twoColorsThatMissedAnEditionAndItsReportsDoNotOutvoteAThirdThatRefuses() {
+        try (Archive archive = createArchive(32)) {
+            List<SimulatedNode> bridges = cutOffReplicasFromSubstitutes(archive, NameTest.FIRST_SERIES_KEY);
+            bridges.forEach(node -> getTap(node).setInterceptor(NameTest.REFUSING_INTERCEPTOR));
+            Interceptor contactFilter = createContactFilter(listFaultyReplicas(archive, NameTest.FIRST_SERIES_KEY));
+            List<SimulatedNode> others = archive.network.getNodes().stream()
+                    .filter(node -> !bridges.contains(node))
+                    .toList();
+            for (int number = 1; number <= 3; number++) {
+                NameRecord record = new NameRecord(new Edition(number, NameTest.createContent(archive)), 0);
+                SignedChunk chunk = NameTest.KEY.signRecord(Kind.EDITIONS, record);
+                others.forEach(node -> getTap(node).setInterceptor(createReportFilter(contactFilter)));
+                if (!archive.network.insert(bridges.getFirst(), chunk)) {
+                    others.forEach(node -> getTap(node).setInterceptor(contactFilter));
+                    assertThat(archive.network.insert(bridges.getFirst(), chunk))
+                            .isTrue();
+                }
+
+                assertThat(NameTest.resolveName(archive, archive.network.getNodes(), 1))
+                        .isSubsetOf(new NameResult.Success(record), NameResult.Failure.RETRY_LATER);
+            }
+        }
+    }
+
+    private static Interceptor createReportFilter(Interceptor delegate) {
+        return new Interceptor() {
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                if (FAULTY_COLORS.contains(link.getRemoteMember().color())
+                        || !(message instanceof StorageNotice.ChunkStored
+                                || message instanceof Message.Request(int _, StorageQuery.Probe _))) {
+                    delegate.onReceive(link, message, protocol);
+                }
+            }
+        };
+    }
+
     @Test
     void nodesThatTakeThemselvesForReplicasDoNotDenyAnInsertThatOmittedThem() {
         try (Archive archive = createArchive(32)) {
