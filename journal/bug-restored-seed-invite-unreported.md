@@ -8,6 +8,19 @@
 
 **Fix.** Each seed whose identity differs from the previous bulletin's is reported, with its file.
 
-**Still open.** The restored file still overrides the bulletin, since copying an invite over it is the documented way to change a seed's invite.
+**Test.** `BulletinIssuerTest.restoredInviteThatReplacesARevokedSeedIsReported`.
 
-**Tests.** `BulletinIssuerTest.restoredInviteThatReplacesARevokedSeedIsReported`. `restoredSeedFileDoesNotOverrideTheBulletin` is expected to fail.
+## The restored file overrode the bulletin
+
+**How it showed.** New invites and the next bulletin named the earlier invite. `network revoke` with the seed's file revoked that one, and left the running one valid.
+
+**Cause.** Copying an invite over the file is the documented way to change a seed's invite, so the file always took precedence.
+
+**Fix.** A three-way comparison. Each command records both ids in `seeds/seed-ids.tsv`. If only the bulletin's has changed since, the file is renamed, and
+`revoke` refuses it. A backup of an earlier release has no record. There the bulletin overrides an invite that was minted for the seed, but not a copied one.
+
+**Limits.** The file still takes precedence if the backup was taken between a copy and the next command, or only that file was restored: both leave the
+same bytes as a deliberate copy. It also does while the authority has diverging bulletins.
+
+**Tests.** `restoredSeedFileDoesNotOverrideTheBulletin` used to restore the one file, and now restores the directory. Its former steps are those of
+`seedsEarlierInviteOverridesTheBulletinIfItIsCopiedBack`.

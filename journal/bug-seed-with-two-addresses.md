@@ -12,8 +12,9 @@ socket that accepted it. An address that the host gains later needs a restart.
 
 **Cost.** One descriptor for each address.
 
-**Open.** An independent test copied a publisher's invite over the seed's. That invite names another identity for the seed, so the node opens no
-further socket (`seedThatDoesNotKnowItsRoleAcceptsALinkAtASecondAddress`, expected to fail). Opening them on every volunteer was not tried.
+**A copied invite.** An independent test copied a publisher's invite over the seed's. That invite names another identity for the seed, so the node
+opened no further socket. Since no invite shows that its node is not a seed, every volunteer and publisher now opens them.
+The expected-to-fail test of this case used the transport alone, without an invite. The third case of the first test below replaces it.
 
 **Tests.** `LinuxNatTest.seedRepliesFromItsSecondaryAddress`, and `QuicTransportTest.wildcardSocketAcceptsALinkAtASecondAddress`. The latter now
 names its second address, since no interface lists 127.0.0.2.

@@ -9,3 +9,7 @@
 **Fix.** That start exits with 1.
 
 **Test.** `NodeCommandsTest.chunkStoreOnAnUnmountedDiskIsAFailureAndNoBadInput`.
+
+The same happened if the data directory or one of its parents was the link. That start now exits with 1 too
+(`dataDirectoryOnAnUnmountedDiskIsAFailureAndNoBadInput`). An empty mount point without `--invite` looks like a first start, and still exits with 2.
+The service file always gives `--invite`.

@@ -61,9 +61,8 @@ Two traps:
   `put`. The sudden loss of a fifth leaves 2 in 10 million chunks with one copy (computed), and the file's parity covers them.
 
 The limit is inherent in the stored data. A chunk and its stamp are all that the last holder has, and a member with the leaked key
-can produce both, so any rule that admits the one admits the other. Only evidence from before the retirement separates them, such as
-a second member's signature stored with each copy. That needs a new slot format and a signature for every copy made, and would
-not cover the chunks that are stored already. We did not build it.
+can produce both, so any rule that admits the one admits the other. Only evidence from before the loss separates them, so holders now
+[save a second member's signature with each copy](bug-retired-stamp-evidence.md).
 
 A handoff had two gaps at a neighborhood with one copy. A distant holder asked only its own neighbors for the second proof, so it
 sent nothing although two copies were online. A recipient now counts a neighbor that listed the key as a holder, which is the evidence

@@ -2,6 +2,7 @@ package org.zinder.zircon.cli;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -17,6 +18,7 @@ import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigKey;
 import org.zinder.zircon.node.config.ConfigLoader;
 import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.runtime.StatusLog;
 import org.zinder.zircon.node.runtime.ZirconNode;
 import picocli.CommandLine.Command;
@@ -104,8 +106,18 @@ final class NodeCommand implements Callable<Integer> {
         return ExitCode.SUCCESS.getValue();
     }
 
+    /** A missing file counts as bad input, after which a service is not restarted. But a disk may be mounted late. */
+    private static void requireMountedDisk(Path directory) throws IOException {
+        try {
+            FileErrors.requireNoDanglingLink(directory);
+        } catch (NoSuchFileException e) {
+            throw new IOException("the data directory's disk is missing: " + e.getMessage(), e);
+        }
+    }
+
     /** Returns true if the node has stopped in order to reopen its files. */
     private boolean runNode(ConfigLoader loader, @Nullable Path invite) throws IOException, InterruptedException {
+        requireMountedDisk(dataDirectory.getPath());
         CountDownLatch stopRequested = new CountDownLatch(1);
         NodeConfig config = loader.load(invite);
         if (config.apiAddress().getPort() == 0) {

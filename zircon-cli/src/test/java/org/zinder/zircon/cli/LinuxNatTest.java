@@ -19,11 +19,13 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.identity.InviteField;
+import org.zinder.zircon.node.identity.SeedInvites;
 import org.zinder.zircon.node.runtime.StatusReport;
 import org.zinder.zircon.testbed.cluster.Deadline;
 import tools.jackson.databind.json.JsonMapper;
@@ -53,6 +55,7 @@ class LinuxNatTest {
 
     private HomeNetworks networks;
     private Authority authority;
+    private byte[] seedIdentities = new byte[0];
 
     @Test
     @Timeout(600)
@@ -87,15 +90,20 @@ class LinuxNatTest {
         }
     }
 
-    /** A hosts file often maps the seed's own name to a loopback address. */
+    /** A hosts file often maps the seed's own name to a loopback address. A copied invite names another identity for the seed. */
     @ParameterizedTest
-    @ValueSource(strings = {"198.51.100.2", "localhost"})
+    @CsvSource({"198.51.100.2, false", "localhost, false", "localhost, true"})
     @Timeout(600)
-    void seedRepliesFromItsSecondaryAddress(String hostAtSeed) throws Exception {
+    void seedRepliesFromItsSecondaryAddress(String hostAtSeed, boolean hasCopiedInvite) throws Exception {
         assumeTrue(HomeNetworks.isSupported(), "this test needs root, iproute2, nftables and curl");
         String seedHost = "198.51.100.2";
         authority = Authority.create(
                 directory.resolve("network"), List.of(InetSocketAddress.createUnresolved(seedHost, 7000)), 12);
+        if (hasCopiedInvite) {
+            SeedInvites seedInvites = new SeedInvites(authority, directory.resolve("network"));
+            seedInvites.createFiles();
+            seedIdentities = seedInvites.readIdentities();
+        }
         try (HomeNetworks opened = new HomeNetworks(directory)) {
             networks = opened;
             networks.addPublicNetwork();
@@ -185,6 +193,7 @@ class LinuxNatTest {
         authority
                 .mintInvite(Role.VOLUNTEER)
                 .withSeeds(List.of(InetSocketAddress.createUnresolved(seedHost, 7000)))
+                .withField(InviteField.SEED_IDENTITIES, seedIdentities)
                 .write(invite);
         return networks.startJava(
                 getNamespace(home),

@@ -123,6 +123,18 @@ class NodeCommandsTest {
                 .assertFailure(1, "the chunk store's disk is missing");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"link", "link/zircon"})
+    @DisabledOnOs(OS.WINDOWS)
+    void dataDirectoryOnAnUnmountedDiskIsAFailureAndNoBadInput(String path) throws IOException {
+        Files.createSymbolicLink(directory.resolve("link"), directory.resolve("unmounted/data"));
+
+        runCommand("node", "--invite", invite, "--data-dir", directory.resolve(path), "--listen", "127.0.0.1:0")
+                .assertFailure(1, "the data directory's disk is missing");
+
+        assertThat(directory.resolve("unmounted")).doesNotExist();
+    }
+
     @Test
     void badUsageExitsWithTwo() {
         runCommand("nodee").assertFailure(2, "did you mean 'node'");

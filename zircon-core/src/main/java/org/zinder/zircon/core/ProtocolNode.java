@@ -229,6 +229,9 @@ public final class ProtocolNode {
         ring.onSeedsAdded(seeds.replaceSeeds(bulletin.seeds(), bulletin));
         ring.startRosterEpoch(bulletin);
         ring.startSizeEpoch(bulletin.statedSize());
+        if (!bulletin.stampKeys().isEmpty()) {
+            storage.onStampKeyRetired();
+        }
         saveAlarm.runWithin(0);
     }
 

@@ -7,6 +7,7 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.SavedEvidence.StoreIds;
 import org.zinder.zircon.core.model.ScrubProgress;
 import org.zinder.zircon.core.model.StampedChunk;
@@ -36,6 +37,14 @@ public interface ChunkStore {
      * would exceed the capacity or the write fails.
      */
     void write(StampedChunk stampedChunk, Consumer<Boolean> callback);
+
+    /**
+     * Replaces the proof of possession that {@link #read} returns with the chunk of {@code key}; {@link #write} saves
+     * none. Calls back with false if the chunk is absent or the write fails. A crash or a compaction may lose the proof.
+     */
+    default void writeProof(ChunkKey key, Opaque proof, Consumer<Boolean> callback) {
+        callback.accept(false);
+    }
 
     /** Deletes the chunk if it is stored. The deletion need not be durable. */
     void delete(ChunkKey key, Runnable callback);

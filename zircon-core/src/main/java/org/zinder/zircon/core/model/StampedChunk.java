@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * A chunk with the publishers' signature on its key. Only stamped chunks may consume disk space.
  *
- * @param possessionProofs empty, except in the handoff of a chunk whose stamp key is retired. No store keeps them.
+ * @param possessionProofs empty unless the stamp key is retired. A store keeps one that another member has signed.
  */
 public record StampedChunk(Chunk chunk, Opaque stamp, List<Opaque> possessionProofs) {
     public static final int STAMP_SIZE_BYTES = 64;
@@ -13,6 +13,10 @@ public record StampedChunk(Chunk chunk, Opaque stamp, List<Opaque> possessionPro
 
     public StampedChunk(Chunk chunk, Opaque stamp) {
         this(chunk, stamp, List.of());
+    }
+
+    public StampedChunk withProofs(List<Opaque> proofs) {
+        return new StampedChunk(chunk, stamp, proofs);
     }
 
     public ChunkKey getKey() {

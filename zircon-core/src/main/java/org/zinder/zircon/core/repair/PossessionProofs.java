@@ -3,6 +3,7 @@ package org.zinder.zircon.core.repair;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Cryptography;
 import org.zinder.zircon.core.message.Answer;
@@ -24,13 +25,26 @@ final class PossessionProofs {
     /** Adjacent keys mostly have the same holders, so this one is asked before all others. */
     private @Nullable NodeId lastHolder;
 
+    private int lastHolderUplinkBytesPerSecond = Integer.MAX_VALUE;
+    private long requestCount;
+
     PossessionProofs(RepairContext context) {
         this.context = context;
     }
 
+    /** The number of proofs that this instance has requested. */
+    long getRequestCount() {
+        return requestCount;
+    }
+
+    /** The uplink of the neighbor that sent the latest proof. */
+    int getLastHolderUplinkBytesPerSecond() {
+        return lastHolderUplinkBytesPerSecond;
+    }
+
     /**
-     * Passes on the chunk with the proofs that it needs, possibly at once. If no second holder answers, it has only this
-     * node's proof, since the recipients may know another holder.
+     * Passes on the chunk with the proofs that it needs, possibly at once. If no second holder answers and no proof is
+     * saved, it has only this node's, since the recipients may know another holder.
      */
     void attachIfNeeded(StampedChunk stored, Consumer<StampedChunk> callback) {
         Cryptography cryptography = context.host().cryptography();
@@ -39,10 +53,26 @@ final class PossessionProofs {
             callback.accept(stored);
             return;
         }
-        Consumer<List<Opaque>> onProofs =
-                proofs -> callback.accept(new StampedChunk(stored.chunk(), stored.stamp(), proofs));
-        Consumer<Opaque> onProof = proof -> onProofs.accept(List.of(cryptography.signPossession(key), proof));
-        Runnable onNoProof = () -> onProofs.accept(List.of(cryptography.signPossession(key)));
+        requestProof(
+                key,
+                proof -> callback.accept(stored.withProofs(List.of(cryptography.signPossession(key), proof))),
+                () -> callback.accept(addOwnProofIfNeeded(cryptography, stored)));
+    }
+
+    /** If the stamp key of {@code stored} is retired, gives it this node's proof, followed by a valid saved one. */
+    static StampedChunk addOwnProofIfNeeded(Cryptography cryptography, StampedChunk stored) {
+        ChunkKey key = stored.getKey();
+        if (!cryptography.verifyRetiredStamp(key, stored.stamp())) {
+            return stored;
+        }
+        Stream<Opaque> savedProofs =
+                stored.possessionProofs().stream().filter(proof -> cryptography.verifyPossession(key, proof) != null);
+        return stored.withProofs(Stream.concat(Stream.of(cryptography.signPossession(key)), savedProofs)
+                .toList());
+    }
+
+    /** Asks the neighbors for a proof. Runs exactly one of the callbacks, possibly at once. */
+    void requestProof(ChunkKey key, Consumer<Opaque> onProof, Runnable onNoProof) {
         NeighborView view = context.getView();
         NodeSet preferred =
                 view.selectNodes(neighbor -> neighbor.getMember().id().equals(lastHolder));
@@ -70,6 +100,7 @@ final class PossessionProofs {
             if (awaited.isEmpty()) {
                 onFailure.run();
             }
+            requestCount += awaited.size();
             StorageQuery query = new StorageQuery.ProvePossession(key);
             awaited.forEach(
                     index -> context.client().request(view, index, query, TIMEOUT, answer -> onAnswer(index, answer)));
@@ -85,6 +116,7 @@ final class PossessionProofs {
                     && sender.equals(context.host().cryptography().verifyPossession(key, proof))) {
                 awaited = NodeSet.EMPTY;
                 lastHolder = sender.id();
+                lastHolderUplinkBytesPerSecond = view.getNeighbor(index).getUplinkBytesPerSecond();
                 onProof.accept(proof);
             } else if (awaited.isEmpty()) {
                 onFailure.run();

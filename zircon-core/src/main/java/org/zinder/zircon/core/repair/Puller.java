@@ -254,7 +254,7 @@ final class Puller {
 
         private void onAnswer(Answer answer) {
             if (answer instanceof StorageAnswer.Copy(StampedChunk copy)
-                    && (hasCurrentStamp(copy) || (task.provenSaved && hasRetiredStamp(copy)))) {
+                    && (admitsSoleCopy(copy) || (task.provenSaved && hasRetiredStamp(copy)))) {
                 health.recordDelivery(source);
                 listener.writeChunk(copy, this::onWritten);
                 return;
@@ -274,9 +274,8 @@ final class Puller {
                     && context.host().cryptography().verifyRetiredStamp(task.key, copy.stamp());
         }
 
-        private boolean hasCurrentStamp(StampedChunk copy) {
-            return copy.getKey().equals(task.key)
-                    && context.host().cryptography().verifyStamp(task.key, copy.stamp());
+        private boolean admitsSoleCopy(StampedChunk copy) {
+            return copy.getKey().equals(task.key) && context.admitsSoleCopy(copy, source.getMember());
         }
 
         private void recordFailure(Answer answer) {

@@ -25,6 +25,7 @@ public final class Repair {
     /** Maintenance finds missed inserts, scrubs, and widens a range that has space again. */
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMinutes(20);
 
+    private static final Duration BULLETIN_SPREAD_DELAY = Duration.ofSeconds(10);
     private static final long MIN_REPORT_SAVE_INTERVAL_NANOS =
             Duration.ofSeconds(2).toNanos();
 
@@ -39,6 +40,7 @@ public final class Repair {
     private final Evictor evictor;
     private final ReplicaHandoff handoff;
     private final Scrubber scrubber;
+    private final ProofCollector proofCollector;
     private final ReconciliationScheduler scheduler;
     private final Alarm holdAlarm;
     private final Alarm reportSaveAlarm;
@@ -66,6 +68,7 @@ public final class Repair {
         this.evictor = new Evictor(context, this::onChunkEvicted);
         this.handoff = new ReplicaHandoff(context, savedCustody.retainedExtent(), this::updateCustody);
         this.scrubber = new Scrubber(context, this::checkStoreFaults);
+        this.proofCollector = new ProofCollector(context, this::checkStoreFaults);
         this.scheduler = new ReconciliationScheduler(context, sync, puller, this::startReconciliation);
         this.reportSaveAlarm = context.createAlarm(this::saveReportedKeys);
         this.nextReportSaveNanos = context.getNanoTime();
@@ -139,6 +142,18 @@ public final class Repair {
         scheduler.onInsertRefused();
     }
 
+    /** Called for each adopted bulletin that has a retired stamp key. */
+    public void onStampKeyRetired() {
+        proofCollector.onStampKeyRetired();
+        if (sync.isSynced()) {
+            // The neighbors sign no proof until they have the bulletin too.
+            context.host().scheduler().schedule(BULLETIN_SPREAD_DELAY, () -> {
+                proofCollector.requestSweep();
+                proofCollector.startSweepIfDue();
+            });
+        }
+    }
+
     public void onStoreIdReported(Neighbor neighbor) {
         custody.getForgottenKeys().checkStoreId(neighbor.getMember().getLocation(), neighbor.getStoreId());
     }
@@ -169,6 +184,7 @@ public final class Repair {
             if (written) {
                 custody.onKeyStored(stampedChunk.getKey().getLocation());
                 custody.getRivalKeys().onKeyStored(stampedChunk.getKey());
+                proofCollector.saveReceivedProof(stampedChunk);
             } else {
                 context.counters().increment(Counters.Event.WRITE_FAILURES);
             }
@@ -308,6 +324,9 @@ public final class Repair {
         range.adjustRadius();
         handoff.onReconciled();
         scrubber.onReconciled(MAINTENANCE_INTERVAL);
+        if (sync.isSynced()) {
+            proofCollector.startSweepIfDue();
+        }
         scheduler.startIfDue();
     }
 
@@ -324,6 +343,7 @@ public final class Repair {
         Duration delay = Alarm.addJitter(MAINTENANCE_INTERVAL, context.host().random());
         context.host().scheduler().schedule(delay, () -> {
             scheduleMaintenance();
+            proofCollector.requestSweep();
             scrubber.readSample(MAINTENANCE_INTERVAL, scheduler::requestReconciliation);
         });
     }

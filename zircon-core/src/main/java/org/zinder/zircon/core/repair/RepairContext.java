@@ -1,9 +1,13 @@
 package org.zinder.zircon.core.repair;
 
+import java.util.List;
 import org.zinder.zircon.core.host.ChunkStore;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.RepairPolicy;
+import org.zinder.zircon.core.insert.StampAdmission;
 import org.zinder.zircon.core.model.Arc;
+import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.ViewTracker;
@@ -36,6 +40,11 @@ public record RepairContext(
 
     long drawLocation(Arc arc) {
         return arc.start() + Math.unsignedMultiplyHigh(arc.span(), host.random().nextLong());
+    }
+
+    /** Whether {@code copy} may be stored if only {@code holder} lists it. */
+    boolean admitsSoleCopy(StampedChunk copy, Member holder) {
+        return new StampAdmission(host.cryptography(), views::getNetworkSize, _ -> List.of(holder)).admitsChunk(copy);
     }
 
     /** The used share of the store's capacity. */

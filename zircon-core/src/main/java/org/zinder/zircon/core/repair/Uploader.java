@@ -105,7 +105,9 @@ public final class Uploader {
                 entry.arrivalNanos(),
                 entry.pull().critical() ? CRITICAL_UPLINK_SHARE : UPLINK_SHARE,
                 stored -> {
-                    entry.responder().respond(new StorageAnswer.Copy(stored), TrafficClass.REPAIR);
+                    StampedChunk copy =
+                            PossessionProofs.addOwnProofIfNeeded(context.host().cryptography(), stored);
+                    entry.responder().respond(new StorageAnswer.Copy(copy), TrafficClass.REPAIR);
                     completion.run();
                 },
                 () -> {

@@ -98,6 +98,11 @@ public final class Storage {
         views.onRingChanged();
     }
 
+    /** See {@link Repair#onStampKeyRetired}. */
+    public void onStampKeyRetired() {
+        repair.onStampKeyRetired();
+    }
+
     public void onPeerChanged(Peer peer) {
         views.onPeerChanged(peer);
     }

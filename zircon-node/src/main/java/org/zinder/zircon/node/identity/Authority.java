@@ -168,6 +168,10 @@ public final class Authority {
                 || (replacementCount > 1 && getBulletin().stampKeySalt() == 0);
     }
 
+    boolean hasDivergingBulletins() {
+        return bulletins.hasConflict();
+    }
+
     boolean hasAmbiguousSeeds() {
         return bulletins.hasAmbiguousSeeds();
     }

@@ -101,6 +101,7 @@ public final class BulletinIssuer {
         SeedInvites seedInvites =
                 new SeedInvites(changes.seeds().isEmpty() ? previous : previous.withSeeds(changes.seeds()), directory);
         previousSeedInvites.commitPendingInvites();
+        previousSeedInvites.renameOutdatedFiles();
         Map<InetSocketAddress, Invite> mintedSeeds = seedInvites.mintMissingInvites(previous.getSeeds(), content);
         SignedBulletin signed = previous.signBulletin(content.withSeeds(seedInvites.listSeeds(mintedSeeds)));
         Authority current = previous.withBulletin(signed);
@@ -146,7 +147,9 @@ public final class BulletinIssuer {
         }
 
         // This is last, because a repeated 'revoke' of a seed's file must still find the previous invite in it.
-        new SeedInvites(current, directory).commitPendingInvites();
+        SeedInvites currentSeedInvites = new SeedInvites(current, directory);
+        currentSeedInvites.commitPendingInvites();
+        currentSeedInvites.recordSeedIds();
         Map<InetSocketAddress, Path> seedFiles = new LinkedHashMap<>();
         for (Seed seed : signed.content().seeds()) {
             if (seed.identity() instanceof Seed.Identity identity

@@ -77,7 +77,9 @@ public final class InviteRegistry {
     private List<Path> writeInvites(Role role, int count, String label, @Nullable FileLink homeLink)
             throws IOException {
         Authority authority = Authority.load(directory);
-        byte[] seedIdentities = new SeedInvites(authority, directory).readIdentities();
+        SeedInvites seedInvites = new SeedInvites(authority, directory);
+        seedInvites.renameOutdatedFiles();
+        byte[] seedIdentities = seedInvites.readIdentities();
         List<Invite> invites = authority.mintInvites(role, count);
         addEntries(invites.stream()
                 .map(invite -> createEntry(invite, label.strip()))
@@ -120,9 +122,7 @@ public final class InviteRegistry {
         if (SmallFiles.isPresent(file)) {
             Authority authority = Authority.load(directory);
             Entry entry = readEntry(file, authority);
-            if (authority.getBulletin().isRevoked(entry.id())) {
-                new SeedInvites(authority, directory).rejectOutdatedFile(file);
-            }
+            new SeedInvites(authority, directory).rejectOutdatedFile(file);
             return entry;
         }
         String prefix = fileOrId.strip().toLowerCase(Locale.ROOT);

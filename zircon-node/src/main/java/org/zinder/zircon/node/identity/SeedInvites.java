@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.NodeId;
@@ -69,6 +72,7 @@ public final class SeedInvites {
             for (Map.Entry<InetSocketAddress, Invite> entry : minted.entrySet()) {
                 entry.getValue().write(getFile(entry.getKey()));
             }
+            recordSeedIds();
         });
     }
 
@@ -104,10 +108,79 @@ public final class SeedInvites {
                     && Files.isSameFile(seedFile, file)
                     && Files.notExists(getPendingFile(seed.address()))
                     && !readIdentity(file).equals(identity)) {
-                throw new InvalidIdentityException(file + " is already revoked, and " + createLabel(seed.address())
-                        + " has a later invite; revoke that by its id, " + identity.id());
+                boolean isRevoked =
+                        authority.getBulletin().isRevoked(readIdentity(file).id());
+                if (isRevoked || hasOutdatedFile(seed)) {
+                    throw new InvalidIdentityException(
+                            file + (isRevoked ? " is already revoked, and " : " is outdated, and ")
+                                    + createLabel(seed.address()) + " has a later invite; revoke that by its id, "
+                                    + identity.id());
+                }
             }
         }
+    }
+
+    /**
+     * Renames each seed's file that a bulletin from the network has outdated, as after a restore. Otherwise it would
+     * override that bulletin, like an invite that the operator has copied.
+     */
+    void renameOutdatedFiles() throws IOException {
+        for (Seed seed : authority.getBulletin().seeds()) {
+            if (hasOutdatedFile(seed)) {
+                Path file = getFile(seed.address());
+                Path target = directory.resolve("former-" + readIdentity(file).id() + ".invite");
+                Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+                PrivateFiles.syncDirectory(directory);
+                LoggerFactory.getLogger(SeedInvites.class)
+                        .warn(
+                                "Renamed {} to {}, because the bulletin names a later invite for that seed",
+                                file,
+                                target.getFileName());
+            }
+        }
+        recordSeedIds();
+    }
+
+    void recordSeedIds() throws IOException {
+        List<SeedIdFile.Entry> entries = new ArrayList<>();
+        for (InetSocketAddress address : authority.getSeeds()) {
+            if (SmallFiles.isPresent(getFile(address))) {
+                entries.add(readSeedIds(address));
+            }
+        }
+        new SeedIdFile(directory).writeEntries(entries);
+    }
+
+    /** Whether the bulletin has changed the invite of {@code seed} since the last command, and its valid file has not. */
+    private boolean hasOutdatedFile(Seed seed) throws IOException {
+        Path file = getFile(seed.address());
+        // Diverging bulletins do not tell which of their invites is the later one.
+        if (seed.identity() == null || authority.hasDivergingBulletins() || !SmallFiles.isPresent(file)) {
+            return false;
+        }
+        Seed.Identity fromFile = readIdentity(file);
+        if (fromFile.equals(seed.identity()) || authority.getBulletin().isRevoked(fromFile.id())) {
+            return false;
+        }
+        SeedIdFile.Entry current = readSeedIds(seed.address());
+        if (new SeedIdFile(directory).findEntry(current.fileName()).orElse(null) instanceof SeedIdFile.Entry last) {
+            return last.fileId().equals(current.fileId()) && !last.bulletinId().equals(current.bulletinId());
+        }
+        // An earlier release recorded no ids. An invite that was minted for this seed is then taken for no copy.
+        return !SmallFiles.isPresent(directory.resolve(SeedIdFile.FILE_NAME))
+                && new InviteRegistry(authorityDirectory)
+                        .listEntries()
+                        .contains(new InviteRegistry.Entry(fromFile.id(), Role.VOLUNTEER, createLabel(seed.address())));
+    }
+
+    private SeedIdFile.Entry readSeedIds(InetSocketAddress address) throws IOException {
+        Path file = getFile(address);
+        return new SeedIdFile.Entry(
+                String.valueOf(file.getFileName()),
+                readIdentity(file).id().toString(),
+                findBulletinIdentity(address)
+                        .map(identity -> identity.id().toString())
+                        .orElse("-"));
     }
 
     /** Adds the present invites and {@code minted} to the registry, which remembers them when their files are replaced. */
@@ -216,11 +289,14 @@ public final class SeedInvites {
         if (fromFile != null && !bulletin.isRevoked(fromFile.id())) {
             return fromFile;
         }
-        return bulletin.seeds().stream()
+        return findBulletinIdentity(address).orElse(fromFile);
+    }
+
+    private Optional<Seed.Identity> findBulletinIdentity(InetSocketAddress address) {
+        return authority.getBulletin().seeds().stream()
                 .filter(seed -> seed.address().equals(address))
                 .findAny()
-                .map(Seed::identity)
-                .orElse(fromFile);
+                .map(Seed::identity);
     }
 
     private Seed.Identity readIdentity(Path file) throws IOException {

@@ -52,13 +52,10 @@ final class SeedBinding {
 
     /**
      * The addresses that need a socket of their own, because the node may be a seed that does not know which is dialed.
-     * A seed's own invite identifies no seed.
+     * Its invite cannot tell, since the operator may run a seed with any volunteer or publisher invite.
      */
     static List<InetAddress> listSecondaryAddresses(InetSocketAddress listenAddress, Invite invite) {
-        boolean mayBeSeed = invite.getSeedsWithIdentities().stream()
-                .anyMatch(seed -> seed.identity() == null
-                        || seed.identity().id().equals(invite.getMember().id()));
-        return mayBeSeed ? listCandidates(listenAddress, invite) : List.of();
+        return listCandidates(listenAddress, invite);
     }
 
     /** For a wildcard {@code listenAddress}, the routable addresses of each family of which this host has more than one. */

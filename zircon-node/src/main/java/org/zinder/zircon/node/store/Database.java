@@ -44,7 +44,8 @@ final class Database {
     private final Path directory;
     private final SlotFile slots;
     private final WatermarkFile watermarkFile;
-    private final long quotaSlotCount;
+    private final ProofFile proofFile;
+    private final long quotaBytes;
     private final List<IndexReader> readers;
     private final DiskMonitor monitor;
     private final AtomicLong faultCount = new AtomicLong();
@@ -95,13 +96,15 @@ final class Database {
             Path directory,
             WatermarkFile watermarkFile,
             SlotFile slots,
+            ProofFile proofFile,
             long quotaBytes,
             List<IndexReader> readers,
             LongSupplier nanoClock) {
         this.directory = directory;
         this.watermarkFile = watermarkFile;
         this.slots = slots;
-        this.quotaSlotCount = StoreLayout.getSlotLimit(quotaBytes);
+        this.proofFile = proofFile;
+        this.quotaBytes = quotaBytes;
         this.readers = readers;
         this.monitor = new DiskMonitor(directory, slots, nanoClock);
         if (StoreLayout.isNewOrEmptied(directory) || Files.exists(directory.resolve(StoreLayout.LOSS_MARKER_NAME))) {
@@ -144,7 +147,7 @@ final class Database {
 
     DiskHealth getHealth() {
         DiskMonitor.State state = monitor.getState();
-        boolean isGrowthBlocked = getGrowthSlotCount() == 0 && occupancy.slotCount() < quotaSlotCount;
+        boolean isGrowthBlocked = getGrowthSlotCount() == 0 && occupancy.slotCount() < getQuotaSlotCount();
         return new DiskHealth(
                 state.compareTo(DiskMonitor.State.FAILING) >= 0
                         || isStalled()
@@ -164,6 +167,11 @@ final class Database {
     /** The number of slots that the quota and the file system's free space allow. */
     long getSlotLimit() {
         return slotLimit;
+    }
+
+    /** Whether the quota covers a proof for every slot, and the file system has more than its reserve. */
+    boolean hasProofSpace() {
+        return occupancy.slotCount() <= getQuotaSlotCount() && monitor.getUsableBytes() > FREE_SPACE_RESERVE_BYTES;
     }
 
     long getFaultCount() {
@@ -455,18 +463,21 @@ final class Database {
     private boolean compactSlots() throws IOException, SQLException {
         long initialSlotCount = occupancy.slotCount();
         if (needsCompaction()) {
-            long count = Math.min(occupancy.slotCount() - quotaSlotCount, MAX_CHANGES_PER_TRANSACTION);
+            long count = Math.min(occupancy.slotCount() - getQuotaSlotCount(), MAX_CHANGES_PER_TRANSACTION);
             // Otherwise a power loss could leave the truncated file below its watermark.
             writeWatermark(initialSlotCount - count, true);
             runTransaction(transaction -> transaction.compactSlots(count));
             slots.truncate(occupancy.slotCount());
+            if (slots.isAtPath()) {
+                proofFile.truncateRecords(occupancy.slotCount());
+            }
         }
         return occupancy.slotCount() < initialSlotCount && needsCompaction();
     }
 
     /** The file exceeds the quota only after an operator has lowered it. */
     private boolean needsCompaction() {
-        return !usesOverlay && occupancy.slotCount() > quotaSlotCount && occupancy.freeSlotCount() > 0;
+        return !usesOverlay && occupancy.slotCount() > getQuotaSlotCount() && occupancy.freeSlotCount() > 0;
     }
 
     private void runTransaction(Changes changes) throws IOException, SQLException {
@@ -493,9 +504,13 @@ final class Database {
         }
     }
 
+    private long getQuotaSlotCount() {
+        return StoreLayout.getSlotLimit(quotaBytes, proofFile.isInUse());
+    }
+
     private void updateSlotLimit() {
         monitor.measureSpace();
-        slotLimit = Math.min(quotaSlotCount, occupancy.slotCount() + getGrowthSlotCount());
+        slotLimit = Math.min(getQuotaSlotCount(), occupancy.slotCount() + getGrowthSlotCount());
     }
 
     private long getGrowthSlotCount() {

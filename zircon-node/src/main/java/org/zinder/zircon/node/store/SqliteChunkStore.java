@@ -20,6 +20,7 @@ import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.ScrubProgress;
 import org.zinder.zircon.core.model.StampedChunk;
 
@@ -39,6 +40,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
     private static final int MAX_DAMAGED_KEY_COUNT = 4096;
 
     private final SlotFile slots;
+    private final ProofFile proofFile;
     private final long storeId;
     private final Executor nodeThread;
     private final IndexReader lookups;
@@ -61,12 +63,19 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
             Executor nodeThread,
             LongSupplier nanoClock) {
         this.slots = slots;
+        this.proofFile = new ProofFile(directory);
         this.storeId = StoreLayout.readStoreId(directory);
         this.nodeThread = nodeThread;
         this.lookups = new IndexReader(ioExecutor, this::reportFailure);
         this.scans = new IndexReader(ioExecutor, this::reportFailure);
         this.database = new Database(
-                directory, new WatermarkFile(watermarkFile), slots, quotaBytes, List.of(lookups, scans), nanoClock);
+                directory,
+                new WatermarkFile(watermarkFile),
+                slots,
+                proofFile,
+                quotaBytes,
+                List.of(lookups, scans),
+                nanoClock);
         this.committer = new GroupCommitter(database, ioExecutor);
         for (int step = 0; database.runMaintenance(); step++) {
             if (step == MAX_STEPS_AT_OPEN) {
@@ -146,6 +155,21 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
                     return () -> deliverChange(stampedChunk.getKey(), () -> callback.accept(fits));
                 },
                 () -> deliverChange(stampedChunk.getKey(), () -> callback.accept(false)));
+    }
+
+    @Override
+    public void writeProof(ChunkKey key, Opaque proof, Consumer<Boolean> callback) {
+        proofFile.markInUse();
+        committer.submit(
+                transaction -> {
+                    OptionalLong slot = transaction.findSlot(key);
+                    boolean written = slot.isPresent()
+                            && slots.isAtPath()
+                            && database.hasProofSpace()
+                            && proofFile.writeProof(slot.getAsLong(), key, proof);
+                    return () -> deliver(() -> callback.accept(written));
+                },
+                () -> deliver(() -> callback.accept(false)));
     }
 
     @Override
@@ -284,7 +308,8 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
             if (stored == null) {
                 verifyInWriter(key, callback, onFailure);
             } else {
-                deliver(() -> callback.accept(stored));
+                StampedChunk proven = proofFile.attachProof(slot, stored);
+                deliver(() -> callback.accept(proven));
             }
         } catch (UnreadableSlotException e) {
             verifyInWriter(key, callback, () -> {

@@ -19,6 +19,7 @@ final class StoreLayout {
     static final String WAL_FILE_NAME = INDEX_FILE_NAME + "-wal";
     static final String COMMIT_FILE_NAME = "index-v1.commit";
     static final String SCRUB_FILE_NAME = "chunks-v1.scrub";
+    static final String PROOF_FILE_NAME = "chunks-v1.proofs";
     static final String LOSS_MARKER_NAME = "chunks-v1.lost";
 
     /** A record and its index entries, with B-tree pages half full. */
@@ -49,8 +50,9 @@ final class StoreLayout {
         }
     }
 
-    static long getSlotLimit(long quotaBytes) {
-        return Math.max(0, quotaBytes - FIXED_COST_BYTES) / SLOT_COST_BYTES;
+    static long getSlotLimit(long quotaBytes, boolean hasProofs) {
+        return Math.max(0, quotaBytes - FIXED_COST_BYTES)
+                / (SLOT_COST_BYTES + (hasProofs ? ProofFile.RECORD_SIZE_BYTES : 0));
     }
 
     /** Whether the slot file is empty, and no index confirms that it has always been. */

@@ -70,6 +70,10 @@ final class Transaction {
         return true;
     }
 
+    OptionalLong findSlot(ChunkKey key) throws SQLException {
+        return index.findSlot(key);
+    }
+
     void deleteChunk(ChunkKey key) throws SQLException {
         OptionalLong slot = index.findSlot(key);
         if (slot.isPresent()) {

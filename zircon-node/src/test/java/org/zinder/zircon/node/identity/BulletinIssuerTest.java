@@ -1,16 +1,19 @@
 package org.zinder.zircon.node.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.membership.Bulletin;
@@ -69,17 +72,57 @@ class BulletinIssuerTest {
         assertThat(revokeInvite(replaceAndRestoreSeedInvite()).seedInvites()).containsOnlyKeys(FIRST_SEED);
     }
 
+    /** A backup of an earlier release has no file of seed ids. */
+    @ParameterizedTest
+    @ValueSource(strings = {"initial", "earlier-release", "copied-invite"})
+    void restoredSeedFileDoesNotOverrideTheBulletin(String backupKind, @TempDir Path restored) throws IOException {
+        Path seedFile = new SeedInvites(Authority.load(directory), directory).getFile(FIRST_SEED);
+        if (backupKind.equals("copied-invite")) {
+            createInvite(Role.PUBLISHER).write(seedFile);
+            createInvite(Role.READER);
+        } else if (backupKind.equals("earlier-release")) {
+            Files.deleteIfExists(seedFile.resolveSibling(SeedIdFile.FILE_NAME));
+        }
+        copyAuthority(restored);
+        Invite later = createInvite(Role.VOLUNTEER);
+        later.write(seedFile);
+        BulletinFile.write(
+                restored.resolve(Authority.BULLETIN_FILE_NAME),
+                issueBulletin(Changes.ofRevocations(List.of())).bulletin().encoded());
+        Seed expectedSeed = new Seed(FIRST_SEED, Seed.Identity.of(later.getMember()));
+        registry = new InviteRegistry(restored);
+        issuer = new BulletinIssuer(restored);
+
+        assertThatThrownBy(() -> revokeInvite(restored.resolve(directory.relativize(seedFile))))
+                .hasMessageEndingWith(
+                        "revoke that by its id, " + later.getMember().id());
+        assertThat(createInvite(Role.READER).getSeedsWithIdentities()).containsExactly(expectedSeed);
+        assertThat(issueBulletin(Changes.ofRevocations(List.of()))
+                        .bulletin()
+                        .content()
+                        .seeds())
+                .containsExactly(expectedSeed);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a restored seed file looks like one that the operator has copied",
-            withExceptions = AssertionError.class)
-    void restoredSeedFileDoesNotOverrideTheBulletin() throws IOException {
-        Seed.Identity identity =
-                Seed.Identity.of(Invite.read(replaceAndRestoreSeedInvite()).getMember());
+    void seedsEarlierInviteOverridesTheBulletinIfItIsCopiedBack() throws IOException {
+        List<Seed> initialSeeds = createInvite(Role.READER).getSeedsWithIdentities();
+        replaceAndRestoreSeedInvite();
 
-        Result result = issueBulletin(Changes.ofRevocations(List.of()));
+        assertThat(createInvite(Role.READER).getSeedsWithIdentities()).isEqualTo(initialSeeds);
+        assertThat(issueBulletin(Changes.ofRevocations(List.of()))
+                        .bulletin()
+                        .content()
+                        .seeds())
+                .isEqualTo(initialSeeds);
+    }
 
-        assertThat(result.bulletin().content().seeds()).containsExactly(new Seed(FIRST_SEED, identity));
+    private void copyAuthority(Path targetDirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.skip(1).toList()) {
+                Files.copy(file, targetDirectory.resolve(directory.relativize(file)));
+            }
+        }
     }
 
     /** Returns the file of the invite that the bulletin names. */

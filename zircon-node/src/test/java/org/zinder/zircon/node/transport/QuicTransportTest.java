@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.egress.FlowIds;
 import org.zinder.zircon.core.egress.Priority;
 import org.zinder.zircon.core.egress.QueueLimits;
@@ -73,19 +72,6 @@ class QuicTransportTest {
         InetAddress ipv6Loopback = InetAddress.ofLiteral("::1");
         assumeTrue(NetworkInterface.getByInetAddress(ipv6Loopback) != null, "this machine has no IPv6 loopback");
         assertThat(network.dial(dialer, new InetSocketAddress(ipv6Loopback, port)))
-                .isPresent();
-    }
-
-    @Test
-    @EnabledOnOs(OS.LINUX)
-    @ExpectedToFail(
-            value = "a wildcard socket replies from the host's preferred address",
-            withExceptions = AssertionError.class)
-    void seedThatDoesNotKnowItsRoleAcceptsALinkAtASecondAddress() throws Exception {
-        Node acceptor = network.startNode(new InetSocketAddress(0), TransportOptions.DEFAULTS);
-        int port = acceptor.transport().getLocalAddress().getPort();
-
-        assertThat(network.dial(network.startNode(), new InetSocketAddress("127.0.0.2", port)))
                 .isPresent();
     }
 

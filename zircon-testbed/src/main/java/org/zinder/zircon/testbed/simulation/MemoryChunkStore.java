@@ -14,6 +14,7 @@ import org.zinder.zircon.core.host.Scheduler;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.ScrubProgress;
 import org.zinder.zircon.core.model.StampedChunk;
 
@@ -162,7 +163,23 @@ public final class MemoryChunkStore implements ChunkStore {
 
     @Override
     public void write(StampedChunk stampedChunk, Consumer<Boolean> callback) {
-        runAfter(FSYNC_LATENCY_NANOS, () -> callback.accept(!failingWrites && putChunk(stampedChunk)));
+        StampedChunk bareChunk =
+                stampedChunk.possessionProofs().isEmpty() ? stampedChunk : stampedChunk.withProofs(List.of());
+        runAfter(FSYNC_LATENCY_NANOS, () -> callback.accept(!failingWrites && putChunk(bareChunk)));
+    }
+
+    @Override
+    public void writeProof(ChunkKey key, Opaque proof, Consumer<Boolean> callback) {
+        runAfter(INDEX_LATENCY_NANOS, () -> callback.accept(!failingWrites && setProofs(key, List.of(proof))));
+    }
+
+    /** Replaces the saved proofs of possession without latency. Returns false if {@code key} is absent. */
+    public boolean setProofs(ChunkKey key, List<Opaque> proofs) {
+        int index = findIndex(key);
+        if (index >= 0) {
+            chunks[index] = chunks[index].withProofs(proofs);
+        }
+        return index >= 0;
     }
 
     @Override

@@ -58,6 +58,7 @@ class RetiredStampTest {
             }
             replaceStampKey(archive);
             assertThat(archive.listHolders(key)).isEqualTo(holders);
+            deleteSavedProofs(archive);
 
             holders.subList(1, holders.size())
                     .forEach(holder -> holder.getChunkStore().wipeChunks());
@@ -72,6 +73,7 @@ class RetiredStampTest {
             archive.preloadChunks(1);
             List<SimulatedNode> holders = archive.listHolders(archive.keys.getFirst());
             replaceStampKey(archive);
+            deleteSavedProofs(archive);
             holders.subList(1, holders.size()).forEach(SimulatedNode::crash);
             archive.network.runFor(Duration.ofMinutes(5));
 
@@ -129,8 +131,71 @@ class RetiredStampTest {
 
     @Test
     @ExpectedToFail(
-            value = "a last copy looks like a new chunk with a leaked key",
+            value = "a last copy without a saved proof looks like a new chunk with a leaked key",
             withExceptions = AssertionError.class)
+    void lastCopyIsRepairedBeforeItsHolderHasCollectedAProof() {
+        try (Archive archive = new Archive(11, 24)) {
+            archive.preloadChunks(1);
+            replaceStampKey(archive);
+            deleteSavedProofs(archive);
+
+            wipeAllStoresExcept(
+                    archive, archive.listHolders(archive.keys.getFirst()).getFirst());
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(5))).isTrue();
+        }
+    }
+
+    /** No sweep runs between the pull and the second loss. */
+    @Test
+    void pulledCopyIsRepairedWhenItBecomesTheLast() {
+        try (Archive archive = new Archive(14, 24)) {
+            archive.preloadChunks(1);
+            ChunkKey key = archive.keys.getFirst();
+            List<SimulatedNode> holders = archive.listHolders(key);
+            replaceStampKey(archive);
+            holders.getFirst().crash();
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(5))).isTrue();
+            archive.network.runFor(Duration.ofSeconds(1));
+
+            wipeAllStoresExcept(
+                    archive,
+                    archive.listHolders(key).stream()
+                            .filter(node -> !holders.contains(node))
+                            .findFirst()
+                            .orElseThrow());
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(5))).isTrue();
+        }
+    }
+
+    @Test
+    void proofsOfARevokedSignerAreReplacedInTheWholeStore() {
+        try (Archive archive = new Archive(15, 20)) {
+            archive.preloadChunks(600);
+            SimulatedNode holder = archive.network.getNodes().getLast();
+            List<ChunkKey> keys = new ArrayList<>();
+            holder.getChunkStore().forEachKey(keys::add);
+            SimulatedNode signer = archive.network.createNode(Role.VOLUNTEER);
+            Cryptography cryptography = signer.startHost().cryptography();
+            keys.forEach(key -> holder.getChunkStore().setProofs(key, List.of(cryptography.signPossession(key))));
+            signer.crash();
+            replaceStampKey(archive);
+
+            holder.getProtocolNode()
+                    .announceBulletin(SimulatedCryptography.signBulletin(createBulletin()
+                            .createSuccessor()
+                            .withRevocation(signer.getMember().id())));
+            archive.network.runFor(Duration.ofMinutes(5));
+            wipeAllStoresExcept(archive, holder);
+            archive.keys.retainAll(keys);
+
+            assertThat(archive.keys).hasSizeGreaterThan(256);
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(10))).isTrue();
+        }
+    }
+
+    @Test
     void lastCopyIsRepairedWithoutAnyWitness() {
         try (Archive archive = new Archive(11, 24)) {
             archive.preloadChunks(1);
@@ -288,6 +353,21 @@ class RetiredStampTest {
         archive.drawNode().getProtocolNode().announceBulletin(SimulatedCryptography.signBulletin(createBulletin()));
         archive.network.setStampKeyIndexes(_ -> 1);
         archive.network.runFor(Duration.ofMinutes(1));
+    }
+
+    private static void deleteSavedProofs(Archive archive) {
+        ChunkKey key = archive.keys.getFirst();
+        archive.listHolders(key).forEach(holder -> holder.getChunkStore().setProofs(key, List.of()));
+    }
+
+    /** The restart makes the nodes forget which holders they have seen. */
+    private static void wipeAllStoresExcept(Archive archive, SimulatedNode holder) {
+        for (SimulatedNode node : archive.network.getRunningNodes()) {
+            if (!node.equals(holder)) {
+                node.getChunkStore().wipeChunks();
+            }
+            node.restart();
+        }
     }
 
     private static Opaque signAsNewMember(Archive archive, ChunkKey key) {
