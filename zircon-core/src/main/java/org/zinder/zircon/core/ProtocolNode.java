@@ -136,6 +136,7 @@ public final class ProtocolNode {
     /** See {@link BulletinGossip#announceBulletin}. */
     public void announceBulletin(Opaque signedBulletin) {
         bulletins.announceBulletin(signedBulletin);
+        ring.onBulletinAnnounced();
     }
 
     /** Dials {@code addresses} during the next minutes, so that new seeds do not form a ring of their own. */

@@ -73,7 +73,10 @@ final class Quorum {
     private RosterPhase phase;
     private int epoch;
     private QuorumNotice notice;
-    private boolean mayFound = true;
+    private int bulletinSequence;
+    private int statedEpoch;
+    private int announcedEpoch;
+    private long statedAtNanos;
     private boolean wasFounding;
     private boolean foundsAgain;
     private boolean hasQuorum;
@@ -139,33 +142,64 @@ final class Quorum {
     /** The quorum rests on the size tests of many voters, so it outweighs an error of this node's own. */
     boolean isIntact() {
         return switch (phase) {
-            case NEW -> mayFound && passesSizeTest.getAsBoolean();
+            case NEW -> epoch >= bulletinSequence && passesSizeTest.getAsBoolean();
             case FOUNDING -> passesSizeTest.getAsBoolean();
             case JOINING, ESTABLISHED -> hasQuorum || (sponsored && passesSizeTest.getAsBoolean());
         };
     }
 
-    /** A bulletin proves that the network exists. If it states a node count, the absent members are gone for good. */
+    /** A bulletin proves that the network exists. Its node count takes effect with its announcement. */
     void applyBulletin(Bulletin bulletin) {
-        int statedEpoch = bulletin.statedSize().epoch();
-        mayFound = statedEpoch == bulletin.sequence();
-        if (statedEpoch > epoch) {
-            epoch = statedEpoch;
-            revision++;
-            if (phase == RosterPhase.ESTABLISHED
-                    || (phase == RosterPhase.JOINING
-                            && host.scheduler().getNanoTime() - startedAtNanos > MIN_REFOUNDING_UPTIME_NANOS)) {
-                phase = RosterPhase.FOUNDING;
-                foundsAgain = true;
-                intactTickCount = 0;
-                roster.removeAllMembers();
-            }
+        bulletinSequence = bulletin.sequence();
+        if (bulletin.statedSize().epoch() > statedEpoch) {
+            statedEpoch = bulletin.statedSize().epoch();
+            statedAtNanos = host.scheduler().getNanoTime();
         }
         update();
     }
 
+    /** The operator has handed the current bulletin to this node. */
+    void onBulletinAnnounced() {
+        announcedEpoch = statedEpoch;
+        update();
+        List.copyOf(peers.getPeers()).forEach(this::onPeerChanged);
+    }
+
+    /**
+     * An announced node count states that the absent members are gone for good. An invite can carry the bulletin to another
+     * side of a partition, so the announcement travels only in notices. A single established peer may have changed sides.
+     */
+    private void startEpochIfAnnounced() {
+        if (statedEpoch <= epoch) {
+            return;
+        }
+        List<RosterPhase> peerPhases = peers.getPeers().stream()
+                .map(Peer::getQuorumNotice)
+                .filter(Objects::nonNull)
+                .filter(received -> received.epoch() >= statedEpoch)
+                .map(QuorumNotice::phase)
+                .toList();
+        if (announcedEpoch < statedEpoch
+                && (peerPhases.isEmpty() || peerPhases.equals(List.of(RosterPhase.ESTABLISHED)))) {
+            return;
+        }
+        epoch = statedEpoch;
+        revision++;
+        if (phase == RosterPhase.ESTABLISHED
+                || (phase == RosterPhase.JOINING && statedAtNanos - startedAtNanos > MIN_REFOUNDING_UPTIME_NANOS)) {
+            phase = RosterPhase.FOUNDING;
+            foundsAgain = true;
+            intactTickCount = 0;
+            roster.removeAllMembers();
+        }
+    }
+
     void onPeerChanged(Peer peer) {
         if (!peers.isOnRing()) {
+            if (announcedEpoch > 0) {
+                peer.sendQuorumNoticeIfChanged(
+                        new QuorumNotice(RosterPhase.NEW, announcedEpoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE));
+            }
             return;
         }
         if (roster.updateLink(peer)) {
@@ -252,6 +286,7 @@ final class Quorum {
         boolean wasIntact = isIntact();
         boolean dependedOnSponsors = dependsOnSponsors();
         int previousRevision = revision;
+        startEpochIfAnnounced();
         observedSizeTest = passesSizeTest.getAsBoolean();
         List<QuorumNotice> received = peers.getPeers().stream()
                 .filter(Peer::isOnRing)
@@ -314,13 +349,28 @@ final class Quorum {
                 long establishedCount = received.stream()
                         .filter(peer -> peer.phase() == RosterPhase.ESTABLISHED && peer.epoch() >= epoch)
                         .count();
-                if (establishedCount < SPONSOR_COUNT && roster.hasEnoughLinks()) {
+                if (establishedCount < SPONSOR_COUNT && roster.hasEnoughLinks() && !isLateFounder()) {
                     yield phase;
                 }
                 yield roster.isEmpty() ? RosterPhase.JOINING : RosterPhase.ESTABLISHED;
             }
             case JOINING, ESTABLISHED -> phase;
         };
+    }
+
+    /** Founders that were at work before they linked to this node may have saved chunks on nodes that it has never seen. */
+    private boolean isLateFounder() {
+        return foundsAgain
+                && roster.isEmpty()
+                && peers.getPeers().stream()
+                                .filter(peer -> peer.isOnRing()
+                                        && peer.hasInitialQuorumNotice()
+                                        && peer.getQuorumNotice() instanceof QuorumNotice received
+                                        && received.phase() == RosterPhase.FOUNDING
+                                        && received.epoch() >= epoch
+                                        && received.level() > 0)
+                                .count()
+                        >= SPONSOR_COUNT;
     }
 
     private void updateSponsorship(boolean hasSponsors, boolean hasPeers) {

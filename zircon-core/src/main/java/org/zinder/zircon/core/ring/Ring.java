@@ -184,7 +184,12 @@ public final class Ring implements RingView {
         return quorum.getRevision();
     }
 
-    /** Replaces the roster if {@code bulletin} states a node count that this node has not applied before. */
+    /** The operator has handed the current bulletin to this node. */
+    public void onBulletinAnnounced() {
+        quorum.onBulletinAnnounced();
+    }
+
+    /** If {@code bulletin} states a new node count, the node replaces its roster once it hears of the announcement. */
     public void startRosterEpoch(Bulletin bulletin) {
         quorum.applyBulletin(bulletin);
     }

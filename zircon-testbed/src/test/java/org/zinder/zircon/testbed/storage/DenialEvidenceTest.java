@@ -57,7 +57,7 @@ class DenialEvidenceTest {
     }
 
     static void offerBulletin(Archive archive, Bulletin bulletin) {
-        archive.drawNode().getProtocolNode().offerBulletin(SimulatedCryptography.signBulletin(bulletin));
+        archive.drawNode().getProtocolNode().announceBulletin(SimulatedCryptography.signBulletin(bulletin));
     }
 
     static void startWithoutEvidence(SimulatedNode node) {

@@ -1,0 +1,16 @@
+# Invites with a stated node count founded a second network
+
+**Found by** an independent test of the core.
+
+**Symptom.** Four of 20 nodes were cut off. The true count was stated on the main side, and 10 new nodes started on the other. That side denied saved chunks
+and acknowledged editions. So did a reinstalled seed and 13 new nodes that reached only each other.
+
+**Cause.** A node founded again as soon as it had the bulletin, and invites carried that to nodes for which the operator had not meant it.
+
+**Fix.** The right to found starts at the node that gets `zircon announce`, and travels only in the epochs of the quorum notices.
+
+**Cost.** A network whose first invites hold a bulletin starts only with an announcement. A node forgets an announcement that it has not passed on when it stops without a ring position.
+
+**Limit.** By reading, a lying member that has the bulletin can claim its announcement on a cut-off side.
+
+**Tests.** `StatedNodeCountTest.invitesWithANodeCountFoundNoSecondNetwork`. Two more tests there show that an announcement at a reader, or in a new network, takes effect.

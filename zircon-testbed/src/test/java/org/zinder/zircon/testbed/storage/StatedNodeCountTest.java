@@ -1,0 +1,123 @@
+package org.zinder.zircon.testbed.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.storage.DenialEvidenceTest.SETTLE_TIME;
+import static org.zinder.zircon.testbed.storage.DenialEvidenceTest.assertOrdinaryWorkSucceeds;
+import static org.zinder.zircon.testbed.storage.DenialEvidenceTest.createArchive;
+import static org.zinder.zircon.testbed.storage.DenialEvidenceTest.createNodes;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.membership.Bulletin;
+import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
+import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
+
+/** A stated node count replaces the rosters only among the nodes that its announcement reaches. */
+class StatedNodeCountTest {
+    private static Opaque signNodeCount(int nodeCount) {
+        return SimulatedCryptography.signBulletin(
+                Bulletin.INITIAL.createSuccessor().withNodeCount(nodeCount));
+    }
+
+    /** Starts the nodes as if their invites held {@code bulletin}. */
+    private static void startWithBulletin(List<SimulatedNode> nodes, Opaque bulletin) {
+        for (SimulatedNode node : nodes) {
+            node.start();
+            node.getProtocolNode().offerBulletin(bulletin);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void invitesWithANodeCountFoundNoSecondNetwork(int cutOffCount) {
+        try (Archive archive = createArchive(20)) {
+            SimulatedNetwork network = archive.network;
+            List<SimulatedNode> mainSide = List.copyOf(network.getNodes().subList(cutOffCount, 20));
+            List<SimulatedNode> added = createNodes(network, 14);
+            List<SimulatedNode> cutOff = new ArrayList<>(network.getNodes());
+            cutOff.removeAll(mainSide);
+            added.forEach(node -> node.setSeeds(cutOff));
+            network.partition(cutOff, PartitionDirection.BOTH);
+            network.runFor(SETTLE_TIME);
+            Opaque bulletin = signNodeCount(20);
+            mainSide.getFirst().getProtocolNode().announceBulletin(bulletin);
+            network.runFor(SETTLE_TIME);
+            assertThat(mainSide).allMatch(archive::insertChunk);
+            startWithBulletin(added, bulletin);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(archive.fetchSavedChunks(cutOff, 2)).containsOnly(FetchResult.RETRY_LATER);
+            assertThat(archive.insertChunk(added.getFirst())).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"READER", "PUBLISHER"})
+    void announcementAtANewNodeRestoresTheNetwork(Role role) {
+        try (Archive archive = createArchive(40)) {
+            SimulatedNetwork network = archive.network;
+            network.getNodes().subList(20, 40).forEach(SimulatedNode::crash);
+            network.runFor(SETTLE_TIME);
+            SimulatedNode announcer = network.createNode(role);
+            Opaque bulletin = signNodeCount(20);
+            startWithBulletin(List.of(announcer), bulletin);
+            network.runFor(Duration.ofSeconds(30));
+            announcer.getProtocolNode().announceBulletin(bulletin);
+            network.runFor(Duration.ofSeconds(2));
+            announcer.stop();
+            network.runFor(SETTLE_TIME);
+
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    void announcementFoundsANetworkWhoseFirstInvitesHoldANodeCount() {
+        try (Archive archive = createArchive(0)) {
+            Opaque bulletin = signNodeCount(16);
+            startWithBulletin(createNodes(archive.network, 16), bulletin);
+            archive.network.runFor(SETTLE_TIME);
+            archive.drawNode().getProtocolNode().announceBulletin(bulletin);
+            archive.network.runFor(SETTLE_TIME);
+
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12})
+    void nodesThatReturnWhileTheOthersFoundDoNotDenyAChunkOfAbsentHolders(int returnDelaySeconds) {
+        try (Archive archive = createArchive(36)) {
+            SimulatedNetwork network = archive.network;
+            Chunk chunk = archive.createChunk();
+            List<SimulatedNode> late = archive.listClosestNodes(chunk.getKey(), 1);
+            late.forEach(SimulatedNode::stop);
+            network.runFor(SETTLE_TIME);
+            archive.drawNode().getProtocolNode().announceBulletin(signNodeCount(32));
+            network.runFor(Duration.ofSeconds(2));
+            assertThat(network.insert(archive.drawNode(), chunk)).isTrue();
+            archive.keys.add(chunk.getKey());
+            List<SimulatedNode> holders = archive.listHolders(chunk.getKey());
+            holders.forEach(SimulatedNode::crash);
+            network.runFor(Duration.ofSeconds(returnDelaySeconds));
+            late.forEach(SimulatedNode::start);
+
+            assertThat(archive.fetchSavedChunks(archive.drawNodes(4), 90)).doesNotContain(FetchResult.NOT_FOUND);
+
+            holders.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+}
