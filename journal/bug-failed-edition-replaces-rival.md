@@ -13,11 +13,14 @@ a node that has compared two holders. A publisher also refuses a base that ranks
 
 A second independent test found that a stated node count made nodes forget these keys. They now forget only those whose holders are out of view.
 
+A third let the failed edition return only after the cut, so that no node saw both. It resolved again. Missing keys now keep their versions, in memory, in
+`state.json` and in the `Custody` answer, and only a key of at least that version ends their listing.
+
 Checking the receipt in every resolve was rejected, since it would add a round to each and make it depend on a second replica set.
 
-**Cost.** One more fetch in sequence for each publication.
+**Cost.** One more fetch in sequence for each publication. A `Custody` answer names 1,500 missing keys instead of 3,000.
 
-**Limit.** By reading, a resolve can still give the failed edition if no replica has reconciled while both ranks were in view. No publisher then builds on it.
+**Limit.** By reading, a resolve can still give the failed edition if the replicas know only the saved one's location: from a report, or beyond their first 131,072 listed keys. No publisher then builds on it.
 
-**Tests.** `NameTest.failedEditionIsNotResolvedWhileTheHoldersOfItsRivalAreCutOff` and
+**Tests.** `NameTest.failedEditionIsNotResolvedWhileTheHoldersOfItsRivalAreCutOff`, `failedEditionThatReturnsAfter…` and
 `PublicationOutcomeTest.publisherDoesNotBuildOnAFailedEditionWhoseSavedRivalTheResolveMisses`.

@@ -1,10 +1,13 @@
 package org.zinder.zircon.core.message;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.SignedChunk;
 import org.zinder.zircon.core.model.StampedChunk;
 
 /** An answer to a {@link StorageQuery}. */
@@ -31,15 +34,29 @@ public sealed interface StorageAnswer extends Answer {
      * @param recentArcs those of {@code heldArcs} in which the network has not gone on without the sender
      * @param orphanedArcs the requested arcs of which most of a recent replica set is not among the compared nodes
      * @param locations the saved keys in the requested arcs that fewer than two of the compared nodes hold
+     * @param versions the second words of the keys of the first {@code locations}, negative if unknown
      */
     record Custody(
             List<Arc> currentArcs,
             List<Arc> recentArcs,
             List<Arc> heldArcs,
             List<Arc> orphanedArcs,
-            List<Long> locations)
+            List<Long> locations,
+            List<Long> versions)
             implements StorageAnswer {
         public static final int MAX_LOCATION_COUNT = 3000;
+
+        /** This many locations fit into a message with their versions. */
+        public static final int MAX_VERSION_COUNT = MAX_LOCATION_COUNT / 2;
+
+        public Map<Long, Long> getVersionsByLocation() {
+            Map<Long, Long> versionsByLocation = new LinkedHashMap<>();
+            for (int index = 0; index < locations.size(); index++) {
+                versionsByLocation.put(
+                        locations.get(index), index < versions.size() ? versions.get(index) : SignedChunk.NO_VERSION);
+            }
+            return versionsByLocation;
+        }
     }
 
     /** What one node knows of one key. */

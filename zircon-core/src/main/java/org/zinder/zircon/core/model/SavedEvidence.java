@@ -20,6 +20,7 @@ public record SavedEvidence(Roster roster, Custody custody) {
      *
      * @param recentArcs those of {@code arcs} in which the network has not gone on without the node
      * @param missingLocations the saved keys in {@code arcs} whose holders are out of view
+     * @param missingVersions the known versions of those keys, by location
      * @param holderGroups the holders of the other saved keys in {@code arcs} of which the node has no copy
      * @param retainedExtent the extent in which the node may have copies that their neighborhood lacks
      * @param adopting whether the node takes custody without a predecessor when it next syncs
@@ -29,6 +30,7 @@ public record SavedEvidence(Roster roster, Custody custody) {
             List<Arc> arcs,
             List<Arc> recentArcs,
             List<Long> missingLocations,
+            Map<Long, Long> missingVersions,
             List<HolderGroup> holderGroups,
             Extent retainedExtent,
             boolean adopting,
@@ -72,6 +74,7 @@ public record SavedEvidence(Roster roster, Custody custody) {
                         List.of(),
                         List.of(),
                         List.of(),
+                        Map.of(),
                         List.of(),
                         Extent.NONE,
                         upgraded,

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
+import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Extent;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.RosterPhase;
@@ -73,6 +75,7 @@ final class Custody {
         this.copiedArcs = isCopied ? heldArcs : ArcSet.EMPTY;
         this.unconfirmedArcs = recentArcs;
         missingKeys.addLocations(saved.missingLocations());
+        saved.missingVersions().forEach(missingKeys::addLocation);
         this.adopting = saved.adopting();
         // A restart continues the founding, so the keys and views that were saved since its start remain evidence.
         this.founding = context.views().getRosterPhase() == RosterPhase.FOUNDING;
@@ -133,6 +136,10 @@ final class Custody {
                 heldArcs.without(omittedArcs).listArcs(),
                 getRecentArcs().without(omittedArcs).listArcs(),
                 missing.locations(),
+                missing.locations().stream()
+                        .distinct()
+                        .filter(location -> missingKeys.getVersion(location) >= 0)
+                        .collect(Collectors.toMap(location -> location, missingKeys::getVersion)),
                 groups.stream().limit(MAX_SAVED_GROUP_COUNT).toList(),
                 retainedExtent,
                 adopting,
@@ -209,9 +216,14 @@ final class Custody {
         return true;
     }
 
-    void onKeyStored(long location) {
-        missingKeys.onKeyStored(location);
-        reportedKeys.removeLocation(location);
+    /** The highest version of the saved keys at {@code location} that this node lacks, or {@code NO_VERSION}. */
+    long findKnownVersion(long location, ListedKeys listedKeys) {
+        return Math.max(missingKeys.getVersion(location), listedKeys.findSavedVersion(location));
+    }
+
+    void onKeyStored(ChunkKey key) {
+        missingKeys.onKeyStored(key);
+        reportedKeys.removeLocation(key.getLocation());
     }
 
     /** Lists the reported keys of the held arcs, unless {@code listedKeys} has them at two holders. */
@@ -251,7 +263,7 @@ final class Custody {
         LongStream unseen = listedKeys.streamSavedLocations(
                 arcs, holders -> !ForgottenKeys.isSeen(holders, holders.size(), comparedLocations));
         LocationList list = LocationList.truncate(
-                LongStream.concat(missingKeys.streamLocations(arcs), unseen), StorageAnswer.Custody.MAX_LOCATION_COUNT);
+                LongStream.concat(missingKeys.streamLocations(arcs), unseen), StorageAnswer.Custody.MAX_VERSION_COUNT);
         ArcSet omittedArcs = list.omittedArcs()
                 .union(rivalKeys.findUnseenArcs(comparedLocations).intersect(arcs));
         ArcSet unknownArcs = omittedArcs.union(findUnseenArcs(comparedLocations));
@@ -264,7 +276,10 @@ final class Custody {
                 listFirstArcs(getRecentArcs().without(unknownArcs)),
                 listFirstArcs(heldArcs.without(unknownArcs)),
                 listFirstArcs(findOrphanedArcs(comparedLocations).intersect(ArcSet.of(query.arcs()))),
-                list.locations());
+                list.locations(),
+                list.locations().stream()
+                        .map(location -> findKnownVersion(location, listedKeys))
+                        .toList());
     }
 
     /** The arcs with keys that this node has forgotten, and that a comparison with {@code comparedLocations} may miss. */

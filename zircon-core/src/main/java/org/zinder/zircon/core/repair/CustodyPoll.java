@@ -1,7 +1,11 @@
 package org.zinder.zircon.core.repair;
 
+import static org.zinder.zircon.core.model.SignedChunk.NO_VERSION;
+
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,21 +122,31 @@ final class CustodyPoll {
                 .toList();
     }
 
-    /** The named keys that two nodes do not hold. Two others with current custody outvote a single witness. */
-    List<Long> listInheritedLocations() {
+    /** Adds the named keys that two nodes do not hold. Two others with current custody outvote a single witness. */
+    void addInheritedKeys(MissingKeys missingKeys) {
         ListedKeys listedKeys = reconciliation.getPlan().getListedKeys();
         ArcSet outvotedArcs = ArcSet.findCoveredArcs(listCurrentArcs(), 3);
         Map<Long, NodeSet> witnessesByLocation = new LinkedHashMap<>();
-        answersByIndex.forEach((index, answer) -> answer.locations()
-                .forEach(location -> witnessesByLocation.merge(location, NodeSet.of(index), NodeSet::with)));
-        return witnessesByLocation.entrySet().stream()
-                .filter(entry -> !listedKeys.isCorroborated(entry.getKey())
-                        && (entry.getValue()
-                                                .with(listedKeys.findHolders(entry.getKey(), view))
-                                                .size()
-                                        > 1
-                                || !outvotedArcs.contains(entry.getKey())))
-                .map(Map.Entry::getKey)
-                .toList();
+        Map<Long, List<Long>> versionsByLocation = new HashMap<>();
+        answersByIndex.forEach((index, answer) -> answer.getVersionsByLocation().forEach((location, version) -> {
+            witnessesByLocation.merge(location, NodeSet.of(index), NodeSet::with);
+            versionsByLocation.computeIfAbsent(location, _ -> new ArrayList<>()).add(version);
+        }));
+        witnessesByLocation.forEach((location, witnesses) -> {
+            boolean needsTwoWitnesses = outvotedArcs.contains(location);
+            long version = versionsByLocation.getOrDefault(location, List.of()).stream()
+                    .sorted(Comparator.reverseOrder())
+                    .skip(needsTwoWitnesses ? 1 : 0)
+                    .findFirst()
+                    .orElse(NO_VERSION);
+            if (!listedKeys.isCorroborated(location, version)
+                    && (!needsTwoWitnesses
+                            || witnesses
+                                            .with(listedKeys.findHolders(location, view))
+                                            .size()
+                                    > 1)) {
+                missingKeys.addLocation(location, version);
+            }
+        });
     }
 }

@@ -1,5 +1,7 @@
 package org.zinder.zircon.core.repair;
 
+import static org.zinder.zircon.core.model.SignedChunk.NO_VERSION;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -110,6 +112,26 @@ final class ListedKeys {
     boolean isCorroborated(long location) {
         int index = findIndex(location);
         return index >= 0 && holderSets.get(index).size() > 1;
+    }
+
+    /** Whether two nodes listed a key at {@code location} that is not known to have a lower version than {@code minVersion}. */
+    boolean isCorroborated(long location, long minVersion) {
+        return listIndexes(Arc.between(location, location))
+                .anyMatch(index ->
+                        holderSets.get(index).size() > 1 && (index >= keys.size() || getVersion(index) >= minVersion));
+    }
+
+    /** The highest version of the keys at {@code location} that are proven saved, or {@code NO_VERSION}. */
+    long findSavedVersion(long location) {
+        return listIndexes(Arc.between(location, location))
+                .filter(index -> index < keys.size() && provenSavedIndexes.get(index))
+                .mapToLong(this::getVersion)
+                .reduce(NO_VERSION, Math::max);
+    }
+
+    /** A key does not show whether it is that of a signed chunk, so any second word counts as a version. */
+    private long getVersion(int index) {
+        return Math.max(keys.get(index).word1(), NO_VERSION);
     }
 
     /** The locations of the keys in {@code arcs} that are proven saved, and whose holders' locations satisfy the filter. */

@@ -1,15 +1,18 @@
 package org.zinder.zircon.core.repair;
 
+import static org.zinder.zircon.core.model.SignedChunk.NO_VERSION;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
@@ -28,16 +31,23 @@ final class MissingKeys {
     /** For each key whose own copy was damaged, the replicas that count as absent until they have been compared. */
     private final Map<Long, Set<Long>> absentReplicasByLocation = new HashMap<>(0);
 
-    private final NavigableSet<Long> locations = new TreeSet<>();
+    /** Rival editions share a location, so each has the second word of its key, or {@code NO_VERSION} if that is unknown. */
+    private final NavigableMap<Long, Long> versionsByLocation = new TreeMap<>();
+
+    private final Set<Long> locations = versionsByLocation.keySet();
     private LongSummaryStatistics droppedLocations = new LongSummaryStatistics();
 
     /** The keys stored since the last list of keys was replaced, and in the interval before, which may overlap its pass. */
-    private Set<Long> storedLocations = new HashSet<>(0);
+    private Map<Long, Long> storedVersions = new HashMap<>(0);
 
-    private Set<Long> earlierStoredLocations = Set.of();
+    private Map<Long, Long> earlierStoredVersions = Map.of();
 
     boolean contains(long location) {
         return locations.contains(location) || absentReplicasByLocation.containsKey(location);
+    }
+
+    long getVersion(long location) {
+        return versionsByLocation.getOrDefault(location, NO_VERSION);
     }
 
     LongStream streamLocations(ArcSet arcs) {
@@ -66,50 +76,63 @@ final class MissingKeys {
             if (absentReplicasByLocation.size() < MAX_DAMAGED_KEY_COUNT) {
                 absentReplicasByLocation.put(key.getLocation(), replicas);
             } else {
-                addLocation(key.getLocation());
+                addLocation(key.getLocation(), key.word1());
             }
         }
         return added;
     }
 
     void addLocations(List<Long> added) {
-        added.forEach(this::addLocation);
+        added.forEach(location -> addLocation(location, NO_VERSION));
     }
 
-    private void addLocation(long location) {
-        locations.add(location);
+    void addLocation(long location, long version) {
+        versionsByLocation.put(location, Math.max(version, getVersion(location)));
         if (locations.size() > MAX_KEY_COUNT) {
-            droppedLocations.accept(locations.removeLast());
+            droppedLocations.accept(versionsByLocation.navigableKeySet().removeLast());
         }
     }
 
-    void onKeyStored(long location) {
-        locations.remove(location);
+    void onKeyStored(ChunkKey key) {
+        long location = key.getLocation();
+        long version = Math.max(key.word1(), NO_VERSION);
+        if (version >= getVersion(location)) {
+            locations.remove(location);
+        }
         absentReplicasByLocation.remove(location);
-        if (storedLocations.size() < MAX_KEY_COUNT) {
-            storedLocations.add(location);
+        if (storedVersions.size() < MAX_KEY_COUNT) {
+            storedVersions.merge(location, version, Math::max);
         }
     }
 
     /** Keeps each key of {@code previous} unless all its holders have answered without it. */
     void onListReplaced(ListedKeys previous, Reconciliation reconciliation) {
         Set<Long> comparedLocations = Set.copyOf(reconciliation.listComparedLocations());
+        ListedKeys current = reconciliation.getPlan().getListedKeys();
         ArcSet comparedArcs = reconciliation.getArcs();
         LongStream.concat(
                         previous.streamSavedLocations(comparedArcs, holders -> !comparedLocations.containsAll(holders)),
                         previous.streamSavedLocations(comparedArcs.getComplement(), _ -> true))
-                .filter(location -> !storedLocations.contains(location) && !earlierStoredLocations.contains(location))
-                .filter(location -> !reconciliation.getPlan().getListedKeys().isCorroborated(location))
-                .forEach(this::addLocation);
-        locations.removeIf(reconciliation.getPlan().getListedKeys()::isCorroborated);
+                .forEach(location -> {
+                    long version = previous.findSavedVersion(location);
+                    if (!isRecentlyStored(location, version) && !current.isCorroborated(location, version)) {
+                        addLocation(location, version);
+                    }
+                });
+        versionsByLocation.entrySet().removeIf(entry -> current.isCorroborated(entry.getKey(), entry.getValue()));
         absentReplicasByLocation.forEach((location, replicas) -> {
             if (comparedArcs.contains(location)) {
                 replicas.removeAll(comparedLocations);
             }
         });
         absentReplicasByLocation.values().removeIf(replicas -> replicas.size() < MIN_ABSENT_REPLICA_COUNT);
-        earlierStoredLocations = storedLocations;
-        storedLocations = new HashSet<>(0);
+        earlierStoredVersions = storedVersions;
+        storedVersions = new HashMap<>(0);
+    }
+
+    private boolean isRecentlyStored(long location, long version) {
+        return Stream.of(storedVersions, earlierStoredVersions)
+                .anyMatch(versions -> versions.get(location) instanceof Long stored && stored >= version);
     }
 
     void retainArcs(ArcSet arcs) {

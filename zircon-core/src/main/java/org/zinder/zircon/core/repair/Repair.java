@@ -119,7 +119,8 @@ public final class Repair {
 
     /** Whether other nodes have saved a higher version of the step of {@code key} in its series. */
     public boolean isOutranked(ChunkKey key) {
-        return custody.getRivalKeys().isOutranked(key);
+        return custody.getRivalKeys().isOutranked(key)
+                || custody.findKnownVersion(key.getLocation(), sync.getListedKeys()) > key.word1();
     }
 
     /** The nodes of the current view that listed {@code key}, if this node lacked it when it last reconciled. */
@@ -165,7 +166,7 @@ public final class Repair {
         }
         context.getStore().listKeys(Arc.between(location, location), 1, keys -> {
             if (!keys.isEmpty()) {
-                custody.onKeyStored(location);
+                custody.onKeyStored(keys.getFirst());
             }
             if (custody.getHeldArcs().contains(location)) {
                 scheduler.onInsertMissed();
@@ -182,7 +183,7 @@ public final class Repair {
     public void writeChunk(StampedChunk stampedChunk, Consumer<Boolean> callback) {
         context.getStore().write(stampedChunk, written -> {
             if (written) {
-                custody.onKeyStored(stampedChunk.getKey().getLocation());
+                custody.onKeyStored(stampedChunk.getKey());
                 custody.getRivalKeys().onKeyStored(stampedChunk.getKey());
                 proofCollector.saveReceivedProof(stampedChunk);
             } else {
@@ -270,7 +271,7 @@ public final class Repair {
     private boolean applyCustodyPoll(Reconciliation reconciliation, CustodyPoll poll) {
         ArcSet grantedArcs = poll.getGrantedArcs(custody).intersect(sync.getPendingArcs());
         sync.onReconciled(reconciliation);
-        custody.getMissingKeys().addLocations(poll.listInheritedLocations());
+        poll.addInheritedKeys(custody.getMissingKeys());
         custody.addArcs(grantedArcs);
         custody.getViewHistory().removeArcs(grantedArcs);
         custody.removeArcs(poll.getSucceededArcs().without(context.getView().getReplicaArcs()));

@@ -111,13 +111,15 @@ final class StorageCodec {
                     List<Arc> recentArcs,
                     List<Arc> heldArcs,
                     List<Arc> orphanedArcs,
-                    List<Long> locations) ->
+                    List<Long> locations,
+                    List<Long> versions) ->
                 writer.writeByte(CUSTODY)
                         .writeList(currentArcs, StorageCodec::writeArc)
                         .writeList(recentArcs, StorageCodec::writeArc)
                         .writeList(heldArcs, StorageCodec::writeArc)
                         .writeList(orphanedArcs, StorageCodec::writeArc)
-                        .writeList(locations, WireWriter::writeLong);
+                        .writeList(locations, WireWriter::writeLong)
+                        .writeList(versions, WireWriter::writeLong);
             case StorageAnswer.Busy() -> writer.writeByte(BUSY);
             case StorageAnswer.QuorumConfirmed() -> writer.writeByte(QUORUM_CONFIRMED);
             case StorageAnswer.Space(long usedBytes, long capacityBytes) ->
@@ -142,7 +144,10 @@ final class StorageCodec {
                         readArcs(reader),
                         readArcs(reader),
                         readArcs(reader),
-                        reader.readList(StorageAnswer.Custody.MAX_LOCATION_COUNT, WireReader::readLong));
+                        reader.readList(StorageAnswer.Custody.MAX_LOCATION_COUNT, WireReader::readLong),
+                        reader.hasRemaining()
+                                ? reader.readList(StorageAnswer.Custody.MAX_VERSION_COUNT, WireReader::readLong)
+                                : List.of());
             case BUSY -> new StorageAnswer.Busy();
             case QUORUM_CONFIRMED -> new StorageAnswer.QuorumConfirmed();
             case SPACE -> new StorageAnswer.Space(readNonNegativeLong(reader), readNonNegativeLong(reader));

@@ -70,7 +70,15 @@ class StorageCodecTest {
                                         List.of(new Arc(1, 3)),
                                         List.of(new Arc(1, 4)),
                                         List.of(new Arc(1, 5)),
-                                        Collections.nCopies(StorageAnswer.Custody.MAX_LOCATION_COUNT, 5L)),
+                                        Collections.nCopies(StorageAnswer.Custody.MAX_LOCATION_COUNT, 5L),
+                                        List.of()),
+                                new StorageAnswer.Custody(
+                                        List.of(),
+                                        List.of(),
+                                        List.of(),
+                                        List.of(),
+                                        Collections.nCopies(StorageAnswer.Custody.MAX_VERSION_COUNT, 5L),
+                                        Collections.nCopies(StorageAnswer.Custody.MAX_VERSION_COUNT, 6L)),
                                 new StorageAnswer.PossessionProof(PROOF),
                                 new Comparison(Collections.nCopies(Comparison.MAX_KEY_COUNT, KEY), List.of()),
                                 new Comparison(

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -103,6 +104,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
             // The first builds of 0.3.0 wrote none of these.
             if (fields.path("evidence").path(0) instanceof ObjectNode evidence) {
                 evidence.putIfAbsent("awaitsDistantHolders", fields.booleanNode(false));
+                evidence.withObjectProperty("missingVersions");
                 evidence.putIfAbsent("storeIds", JSON.valueToTree(SavedEvidence.StoreIds.UNKNOWN));
                 evidence.findParents("locationsByColor").forEach(view -> view.withObjectProperty("radiiByLocation"));
             }
@@ -158,6 +160,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
                                 List.of(),
                                 List.of(),
                                 List.of(),
+                                Map.of(),
                                 List.of(),
                                 custody.retainedExtent(),
                                 false,

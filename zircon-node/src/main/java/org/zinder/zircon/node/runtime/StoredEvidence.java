@@ -21,6 +21,7 @@ record StoredEvidence(
         List<StoredArc> custodyArcs,
         List<StoredArc> recentArcs,
         List<Long> missingLocations,
+        Map<Long, Long> missingVersions,
         List<StoredHolderGroup> holderGroups,
         Extent retainedExtent,
         boolean adopting,
@@ -39,6 +40,7 @@ record StoredEvidence(
                 custody.arcs().stream().map(StoredArc::from).toList(),
                 custody.recentArcs().stream().map(StoredArc::from).toList(),
                 custody.missingLocations(),
+                custody.missingVersions(),
                 custody.holderGroups().stream().map(StoredHolderGroup::from).toList(),
                 custody.retainedExtent(),
                 custody.adopting(),
@@ -62,6 +64,7 @@ record StoredEvidence(
                         custodyArcs.stream().map(StoredArc::toArc).toList(),
                         recentArcs.stream().map(StoredArc::toArc).toList(),
                         missingLocations,
+                        missingVersions,
                         holderGroups.stream()
                                 .map(StoredHolderGroup::toHolderGroup)
                                 .toList(),

@@ -54,6 +54,7 @@ class LostChunkStoreTest {
                     ARCS,
                     ARCS,
                     List.of(),
+                    Map.of(),
                     List.of(),
                     Extent.NONE,
                     false,

@@ -40,6 +40,7 @@ class StoredEvidenceTest {
                         List.of(new Arc(-5, -9)),
                         List.of(new Arc(1, 2)),
                         List.of(7L, Long.MIN_VALUE),
+                        Map.of(7L, 8L),
                         List.of(new SavedEvidence.HolderGroup(new Arc(8, 9), List.of(4L, -4L, 5L), 2)),
                         new Extent(3, 4),
                         true,
@@ -61,6 +62,7 @@ class StoredEvidenceTest {
         Files.writeString(
                 file,
                 Files.readString(file)
+                        .replace(",\"missingVersions\":{\"7\":8}", "")
                         .replace(",\"radiiByLocation\":{\"3\":9}", "")
                         .replace(",\"storeIds\":{\"ownId\":6,\"idsByHolderLocation\":{\"-4\":7}}", ""));
         assertThat(FileStateStore.readState(file).evidence().custody().storeIds())

@@ -165,6 +165,43 @@ class NameTest {
         }
     }
 
+    /** No node sees both ranks at once: some replicas only list the saved edition, and the failed one returns after the cut. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failedEditionThatReturnsAfterTheHoldersOfItsRivalAreCutOffIsNotResolved(boolean restarts) {
+        try (Archive archive = new Archive(1, 40, SimulatedNetwork::useSingleShard)) {
+            SimulatedNetwork network = archive.network;
+            SignedChunk failed =
+                    KEY.signRecord(Kind.EDITIONS, new NameRecord(new Edition(1, createContent(archive)), 0));
+            List<SimulatedNode> failedHolders = archive.listClosestNodes(FIRST_SERIES_KEY, 1);
+            List<SimulatedNode> listing = archive.listClosestNodes(FIRST_SERIES_KEY, 2).stream()
+                    .filter(node -> !failedHolders.contains(node))
+                    .toList();
+            listing.forEach(SimulatedNode::stop);
+            failedHolders.forEach(SimulatedNode::stop);
+            failedHolders.forEach(node -> node.getChunkStore().putChunk(SimulatedCryptography.stampChunk(failed)));
+            network.runFor(Duration.ofMinutes(1));
+            NameResult.Success published = publishEditions(archive, 1);
+            listing.forEach(SimulatedNode::start);
+            network.runFor(Duration.ofSeconds(90));
+            List<SimulatedNode> holders = archive.listHolders(
+                    KEY.signRecord(Kind.EDITIONS, published.record()).getKey());
+            assertThat(holders).doesNotContainAnyElementsOf(listing);
+            network.partition(holders, PartitionDirection.BOTH);
+            network.runFor(Duration.ofSeconds(90));
+            if (restarts) {
+                network.getRunningNodes().forEach(SimulatedNode::restart);
+            }
+            failedHolders.forEach(SimulatedNode::start);
+
+            assertThat(resolveName(archive, failedHolders, 90)).containsOnly(Failure.RETRY_LATER);
+
+            network.heal();
+            network.runFor(Duration.ofMinutes(3));
+            assertThat(resolveName(archive, failedHolders, 1)).containsOnly(published);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void nodesThatMissedAnEditionNeverGiveTheOlderOne(boolean isPause) {
