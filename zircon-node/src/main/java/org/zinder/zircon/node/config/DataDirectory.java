@@ -99,6 +99,14 @@ public record DataDirectory(Path path) {
         return path.resolve("state.json");
     }
 
+    public Path getStateReserveFile() {
+        return path.resolve("state.reserve");
+    }
+
+    public Path getStaleStateMarker() {
+        return path.resolve("state.stale");
+    }
+
     public Path getChunkStorePath() {
         return path.resolve("chunks");
     }

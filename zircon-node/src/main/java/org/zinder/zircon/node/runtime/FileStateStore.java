@@ -11,7 +11,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Keeps the saved state in a JSON file. Saves that arrive during a write collapse into the latest one. */
+/** Keeps the saved state in a JSON file. Saves that arrive during a write collapse into the latest one. A failed one is retried every second. */
 final class FileStateStore implements StateStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileStateStore.class);
     private static final JsonMapper JSON = JsonMapper.builder()
@@ -46,6 +48,8 @@ final class FileStateStore implements StateStore, AutoCloseable {
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
             .build();
+
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
     private final Path file;
 
@@ -57,6 +61,12 @@ final class FileStateStore implements StateStore, AutoCloseable {
     private volatile @Nullable SavedState writtenState;
     private final AtomicReference<@Nullable PendingWrite> pendingWrite = new AtomicReference<>();
     private volatile Executor callbackExecutor = Runnable::run;
+
+    /** The latest write, without its callbacks, if it has failed. */
+    private @Nullable PendingWrite failedWrite;
+
+    private boolean isRetryScheduled;
+    private boolean closed;
 
     private record PendingWrite(SavedState state, List<Runnable> callbacks) {}
 
@@ -86,9 +96,12 @@ final class FileStateStore implements StateStore, AutoCloseable {
 
     /** A damaged file is not ignored: starting without it would replace the guards and disable the size test. */
     static SavedState readState(Path file) throws IOException {
+        return decodeState(file, FileErrors.callWithPath(file, () -> Files.readAllBytes(file)));
+    }
+
+    static SavedState decodeState(Path file, byte[] contents) {
         try {
-            if (!(JSON.readTree(FileErrors.callWithPath(file, () -> Files.readAllBytes(file)))
-                    instanceof ObjectNode fields)) {
+            if (!(JSON.readTree(contents) instanceof ObjectNode fields)) {
                 throw new ConfigException("expected a JSON object");
             }
             // The first release wrote none of these fields.
@@ -121,7 +134,11 @@ final class FileStateStore implements StateStore, AutoCloseable {
     }
 
     static void writeState(Path file, SavedState state) throws IOException {
-        PrivateFiles.replace(file, JSON.writeValueAsBytes(StoredState.from(state)));
+        PrivateFiles.replace(file, encodeState(state));
+    }
+
+    static byte[] encodeState(SavedState state) {
+        return JSON.writeValueAsBytes(StoredState.from(state));
     }
 
     /** Refuses a saved bulletin that {@code authorityKey} did not sign, like any other damage. */
@@ -215,21 +232,37 @@ final class FileStateStore implements StateStore, AutoCloseable {
 
     /** Returns once the latest state is on disk. */
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         writeLatestState();
     }
 
     private synchronized void writeLatestState() {
-        PendingWrite write = pendingWrite.getAndSet(null);
+        PendingWrite write = pendingWrite.getAndSet(null) instanceof PendingWrite pending ? pending : failedWrite;
         if (write == null) {
             return;
         }
         try {
             writer.writeState(write.state());
             writtenState = write.state();
+            failedWrite = null;
             write.callbacks().forEach(callbackExecutor::execute);
         } catch (IOException exception) {
-            LOG.warn("Cannot write {}: {}", file, exception.toString());
+            if (failedWrite == null) {
+                LOG.warn("Cannot write {}: {}", file, exception.toString());
+            }
+            failedWrite = new PendingWrite(write.state(), List.of());
+            if (!isRetryScheduled) {
+                isRetryScheduled = true;
+                RETRY_EXECUTOR.execute(() -> diskExecutor.trySubmit(this::retryFailedWrite));
+            }
+        }
+    }
+
+    private synchronized void retryFailedWrite() {
+        isRetryScheduled = false;
+        if (!closed) {
+            writeLatestState();
         }
     }
 

@@ -71,7 +71,11 @@ record NodeFiles(
         LockedDataDirectory directory =
                 resources.push(LockedDataDirectory.acquire(config.dataDirectory(), config.inviteFile(), isEmbedded));
         Path stateFile = directory.getLayout().getStateFile();
-        StateStore.SavedState initialState = FileStateStore.readStateIfPresent(stateFile);
+        RingStateFile ringStateFile = directory.getInvite().getMember().role() == Role.READER
+                ? null
+                : new RingStateFile(directory.getLayout());
+        StateStore.SavedState initialState =
+                ringStateFile == null ? FileStateStore.readStateIfPresent(stateFile) : ringStateFile.getSavedState();
         SharedColor sharedColor = readerStateDirectory == null
                 ? null
                 : openSharedColor(readerStateDirectory, directory.getInvite(), resources);
@@ -84,9 +88,16 @@ record NodeFiles(
             }
             directory.requireAtPath();
             directory.upgradeFormatVersion();
-            FileStateStore.writeState(stateFile, state);
+            if (ringStateFile == null) {
+                FileStateStore.writeState(stateFile, state);
+            } else {
+                ringStateFile.writeState(state);
+            }
         };
         FileStateStore stateStore = resources.push(new FileStateStore(stateFile, diskExecutor, writer, initialState));
+        if (ringStateFile != null && ringStateFile.isStale()) {
+            var _ = stateStore.discardCustody();
+        }
         return new NodeFiles(
                 directory.getInvite(),
                 stateStore,

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.zinder.zircon.node.runtime.FullFileSystemTest.openStore;
 
 import java.io.IOException;
@@ -164,6 +165,37 @@ class LostChunkStoreTest {
         Files.move(disk.resolve("chunks"), layout.getChunkStorePath());
 
         assertThat(loadEvidenceAtStart().custody().arcs()).isEqualTo(ARCS);
+    }
+
+    /** A directory in place of state.json fails the replacement and the write to the reserve. */
+    @Test
+    void nodeWhoseLastSaveFailedStartsWithoutCustody(@TempDir Path disk) throws IOException {
+        RingStateFile stateFile = new RingStateFile(layout);
+        Files.move(layout.getStateFile(), disk.resolve("state"));
+        Files.createDirectory(layout.getStateFile());
+        assertThatIOException().isThrownBy(() -> stateFile.writeState(UnwritableStateTest.createState(1)));
+        Files.move(disk.resolve("state"), layout.getStateFile(), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
+
+        saveCustody();
+        assertThat(loadEvidenceAtStart()).isEqualTo(EVIDENCE);
+    }
+
+    /** The renames have the effect of an unmount and a mount. A read-only or frozen disk also takes no marker. */
+    @Test
+    @ExpectedToFail(
+            value = "a disk that accepts no write keeps outdated custody",
+            withExceptions = AssertionError.class)
+    void nodeThatCouldWriteNothingStartsWithoutOutdatedCustody(@TempDir Path disk) throws IOException {
+        try (ResourceStack resources = new ResourceStack()) {
+            NodeFiles files = NodeFiles.openDataDirectory(loader.load(null), Runnable::run, resources);
+            Files.move(layout.path(), disk.resolve("data"));
+            files.stateStore().save(UnwritableStateTest.createState(1));
+        }
+        Files.move(disk.resolve("data"), layout.path());
+
+        assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
     }
 
     private long readStoreId() throws IOException {

@@ -1,0 +1,88 @@
+package org.zinder.zircon.node.runtime;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.node.config.DataDirectory;
+import org.zinder.zircon.node.files.FileErrors;
+import org.zinder.zircon.node.files.SmallFiles;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/**
+ * The saved state of a volunteer or publisher. Outdated custody would deny the keys that later members hold ({@code
+ * no-false-not-found}), so a save that the file system refuses goes to a {@link StateReserve}, or else leaves a marker.
+ */
+final class RingStateFile implements FileStateStore.StateWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(RingStateFile.class);
+
+    private final DataDirectory layout;
+    private final Path file;
+    private final StateReserve reserve;
+    private @Nullable SavedState savedState;
+
+    RingStateFile(DataDirectory layout) throws IOException {
+        this.layout = layout;
+        this.file = layout.getStateFile();
+        this.reserve = new StateReserve(layout.getStateReserveFile());
+        boolean isPresent = SmallFiles.isPresent(file);
+        byte[] contents = reserve.readContents(isPresent ? readBase() : new byte[0]);
+        this.savedState = isPresent ? FileStateStore.decodeState(file, contents) : null;
+    }
+
+    @Nullable
+    SavedState getSavedState() {
+        return savedState;
+    }
+
+    /** Whether the node has changed its evidence since the last successful save. */
+    boolean isStale() {
+        return Files.exists(layout.getStaleStateMarker());
+    }
+
+    @Override
+    public void writeState(SavedState state) throws IOException {
+        try {
+            writeContents(FileStateStore.encodeState(state));
+        } catch (IOException exception) {
+            if (savedState != null
+                    && !savedState.evidence().custody().arcs().isEmpty()
+                    && !savedState.evidence().equals(state.evidence())) {
+                // An empty file needs no data block.
+                PrivateFiles.openForWriting(layout.getStaleStateMarker()).close();
+                PrivateFiles.syncDirectory(layout.path());
+            }
+            throw exception;
+        }
+        savedState = state;
+        if (Files.deleteIfExists(layout.getStaleStateMarker())) {
+            PrivateFiles.syncDirectory(layout.path());
+        }
+    }
+
+    private void writeContents(byte[] contents) throws IOException {
+        try {
+            PrivateFiles.replace(file, contents);
+        } catch (IOException exception) {
+            try {
+                reserve.writeContents(readBase(), contents);
+                return;
+            } catch (IOException reserveFailure) {
+                exception.addSuppressed(reserveFailure);
+                throw exception;
+            }
+        }
+        try {
+            reserve.resetSlots(contents.length);
+        } catch (IOException exception) {
+            LOG.debug("Cannot allocate {} yet: {}", layout.getStateReserveFile(), exception.toString());
+        }
+    }
+
+    private byte[] readBase() throws IOException {
+        return FileErrors.callWithPath(file, () -> Files.readAllBytes(file));
+    }
+}

@@ -1,0 +1,100 @@
+package org.zinder.zircon.node.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.SizeHistory;
+import org.zinder.zircon.node.config.Addresses;
+import org.zinder.zircon.node.config.ConfigLoader;
+import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.identity.Authority;
+
+@Timeout(300)
+class UnwritableStateTest {
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void stateIsSavedOnAFullFileSystem(@TempDir Path directory) throws Exception {
+        FullFileSystemTest.runOnTmpfs(getClass(), directory);
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Path root = Path.of(arguments[0]);
+        Authority.createInMemory(List.of(Addresses.parse("127.0.0.1:7477")), 12)
+                .mintInvite(Role.VOLUNTEER)
+                .write(root.resolve("invite"));
+        NodeConfig config = new ConfigLoader(root.resolve("data"), Map.of()).load(root.resolve("invite"));
+        assertStateIsSaved(config, createState(1));
+        FullFileSystemTest.fillFileSystem(root.resolve("filler"));
+        for (int epoch = 2; epoch <= 4; epoch++) {
+            assertStateIsSaved(config, createState(epoch));
+        }
+        Files.delete(root.resolve("filler"));
+        assertStateIsSaved(config, createState(1));
+    }
+
+    @Test
+    void reserveIgnoresATornSlotAndAnotherBase(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("reserve");
+        byte[] base = {0};
+        StateReserve reserve = new StateReserve(file);
+        reserve.resetSlots(1);
+        reserve.writeContents(base, new byte[] {1});
+        reserve.writeContents(base, new byte[] {2});
+        assertThat(new StateReserve(file).readContents(base)).containsExactly(2);
+        assertThat(new StateReserve(file).readContents(new byte[] {3})).containsExactly(3);
+
+        Files.write(file, new byte[Integer.BYTES], StandardOpenOption.WRITE);
+
+        assertThat(new StateReserve(file).readContents(base)).containsExactly(1);
+    }
+
+    @Test
+    @Timeout(60)
+    void failedSaveIsRetried(@TempDir Path directory) throws Exception {
+        AtomicInteger attemptCount = new AtomicInteger();
+        CompletableFuture<SavedState> written = new CompletableFuture<>();
+        try (FileStateStore store = new FileStateStore(directory.resolve("state.json"), Runnable::run, state -> {
+            if (attemptCount.incrementAndGet() <= 2) {
+                throw new IOException("No space left on device");
+            }
+            written.complete(state);
+        })) {
+            store.save(createState(1));
+
+            assertThat(written.get()).isEqualTo(createState(1));
+        }
+    }
+
+    static SavedState createState(int epoch) {
+        return new SavedState(Color.RED, null, List.of(), List.of(), SizeHistory.of(epoch, 16), null);
+    }
+
+    private static void assertStateIsSaved(NodeConfig config, SavedState state) throws IOException {
+        try (ResourceStack resources = new ResourceStack()) {
+            NodeFiles.openDataDirectory(config, Runnable::run, resources)
+                    .stateStore()
+                    .save(state);
+        }
+        try (ResourceStack resources = new ResourceStack()) {
+            assertThat(NodeFiles.openDataDirectory(config, Runnable::run, resources)
+                            .stateStore()
+                            .load())
+                    .isEqualTo(state);
+        }
+    }
+}
