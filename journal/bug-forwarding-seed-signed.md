@@ -24,5 +24,5 @@ and `twelvePeersConfirmATranslatedAddressWhileOnlyOneSeedRuns`.
 store files, it may not become a guard while only one seed runs.
 
 **Open.** The only live seed can still do this to 12 simultaneous joiners, or to 3 if the authority lists no other seed
-(`onlyListedSeedDoesNotGetItsSecondAddressSigned`, expected to fail). No rule can exclude it: all that a joiner learns comes through
-that seed, which can reproduce each datagram of an honest network whose other nodes are all behind NAT.
+(`onlyListedSeedDoesNotGetItsSecondAddressSigned`, expected to fail). [No rule can exclude it](address-exposure-limits.md#5-a-seed-that-poses-as-a-router).
+Joiners and new readers now have [one entry color](bug-second-reader-color.md#two-devices-and-a-volunteer-beside-a-reader), so such a seed sees no new reader's keys.

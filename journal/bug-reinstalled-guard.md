@@ -23,7 +23,4 @@ admission MAC. It moved to the connection id (`AdmissionTest.addressedDialHasThe
 **Cost.** 1 in 8,192 dials from a node of 0.2.0 fails. A slow or absent guard takes one lookup before its next dial.
 
 **Open.** The first dial after the change still reaches the address, where a packet capture or a modified node sees its
-source (`departedGuardsAddressGetsNoDatagram`, expected to fail). No fix is possible. Her first datagram must go to an address that
-she learned earlier, and any address can change hands while she is offline. Asking a seed first would move the case to the seed's
-address, and make each start depend on a seed. Keeping her keys from that member would need its color, which it need not reveal.
-An operator who reinstalls has also had her address before, as her guard.
+source (`departedGuardsAddressGetsNoDatagram`, expected to fail). [No fix exists](address-exposure-limits.md#1-a-member-at-a-saved-address).

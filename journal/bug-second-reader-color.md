@@ -16,10 +16,20 @@ another of the same network. The error for a damaged state says what deleting it
 **Cost.** A reader with a data directory leaves her color and entry seed in her home directory. A data directory that already
 has another color than that record is refused.
 
-**Open.** Nothing connects two accounts or devices at one address (`SharedAddressTest.readersAtOneAddressContactOneColor`, expected to fail).
-All that they share is the public address, and a host behind NAT learns that only from its first seed, which then has it. One color for
-all readers of a network would fix it. But existing readers cannot change theirs, and one color would carry all stems.
+## Two devices, and a volunteer beside a reader
 
-A volunteer's color is in its certificate, so an unreachable one that is added after a reader cannot take hers. It now
-[opens no tunnel](bug-volunteer-reads-in-second-color.md), but its links give her address to its color (`LaterVolunteerTest`, expected to fail).
-Stopping her too was rejected: a tester that fails a volunteer's test on purpose could then lock the reader out for good.
+**Cause.** Nothing connects two accounts or devices at one address, and each drew a random seed. A volunteer had the color of its certificate.
+
+**Fix.** The color is a function of the seed list (`SeedList.selectEntrySeeds`): the first that has two seeds, so that one member cannot keep
+readers out. A threshold of four was rejected, because removing one of 8 seeds would then change the result. A new volunteer
+[takes that color too](bug-unreachable-volunteer-contacts.md#the-first-start), or the one in its user's record.
+
+**Tests.** `EntryColorTest.readersWithoutASharedStateSelectOneColor`, `ZirconNodeTest.newVolunteerJoinsInTheColorOfItsUsersReader`, and "readers with two
+devices" in `audit readers`.
+
+**Cost.** One color carries the stems of all new readers, and its seeds all joins, as was already so with up to 7 seeds. The effect on speed was not measured.
+If every seed has another color, the loss of one keeps out either all new readers or none, instead of its share.
+
+**Open.** [Devices with different inputs](address-exposure-limits.md#4-two-devices-with-different-inputs) (`SharedAddressTest.readersAtOneAddressContactOneColor`, expected to fail).
+A volunteer that loses its ring position [opens no tunnel](bug-volunteer-reads-in-second-color.md) beside a reader of another color, but its links give her address to its own
+(`LaterVolunteerTest`, expected to fail). Stopping her too was rejected: a tester that fails a volunteer's test on purpose could then lock the reader out for good.

@@ -20,7 +20,4 @@ color now dials that seed three times.
 [lock her out](bug-interrupted-dial-locks-out.md).
 
 **Open.** Such a seed that stays silent, or forwards the dial, has her address, and she never learns its color
-(`silentSeedOfUnknownColorSeesNoKeys`, expected to fail). No fix is possible while she may dial one. A dead address and a silent
-member send the same, nothing, and the member can be silent toward any node that she might ask. So she either reads in both cases,
-in a color that is wrong for 3 of 4 members, or in neither, and one dead or mistyped seed locks her out. Never dialing one would
-end `--seed` for readers and all invites of 0.1.0.
+(`silentSeedOfUnknownColorSeesNoKeys`, expected to fail). [No fix exists](address-exposure-limits.md#2-a-silent-seed-of-unknown-color) while she may dial one.

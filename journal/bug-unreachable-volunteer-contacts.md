@@ -20,9 +20,31 @@ It now stays confined, and without a tester goes by [the ports that its guards s
 
 **Cost.** A restart takes 15 s longer if no node of its color answers, and a first start 5 s if its color's seeds are down.
 
-**Open.** With fewer than 16 seeds some colors have none. Such a volunteer's first datagram must go to another color
-(`firstStartContactsTheOwnColorOnly`, expected to fail), and its certificate fixes its own. It would have to act as a reader of its seed's
-color until it has a ring position. That needs a protocol change, since a node refuses a stem from a volunteer of another color, and was not built.
+## The first start
+
+**Cause.** With fewer than 16 seeds some colors have none. Such a volunteer's first datagram must go to another color, and its certificate
+fixed the color in which it read. With up to 7 seeds, that was 3 of 4 volunteers.
+
+**Fix.** `VolunteerColor`: without a ring position a volunteer has the color of its seeds, like a reader. It takes testers and relays from that
+color's signed addresses, and guards accept a stem from any node without a ring position. It is not confined while it joins, so it still
+answers dials and is not `ready` early. If three lookups find no tester of that color, it uses any, unless its peers' ports show a symmetric NAT.
+A start without connectivity no longer ends the confinement, if that color has all seeds or four.
+
+On the ring it needs its certified color. The change waits for 5 minutes without a request, so that the guard of a transfer's first half cannot hold
+its second. It keeps a guard sample for each color, or a tester could cause new draws.
+
+Keeping its keys from the seed's color was rejected: two colors confirm neither a not-found nor an insert, and the color set would mark it at
+each exit. So would a list of excluded members.
+
+**Tests.** `EntryColorTest`, and "unreachable volunteers at their first start" in `audit readers`. On 18 processes, three volunteers of different
+colors behind an nftables NAT sent datagrams to one color only, which served none of their chunks.
+
+**Cost.** One more lookup for each test. Guards of earlier releases refuse its stems. While all of four or more seeds of that color are down, a new volunteer needs `--seed`.
+
+**Open.** [A volunteer that cannot be tested within one color](address-exposure-limits.md#3-an-unreachable-volunteer-that-has-contacted-other-colors)
+(`firstStartContactsTheOwnColorOnly`, expected to fail).
+
+## An earlier attempt
 
 A confined first start was built for volunteers whose color has a seed, and dropped. With seeds of all colors, and 8 joiners of
 each kind:

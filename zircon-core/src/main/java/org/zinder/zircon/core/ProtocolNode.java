@@ -34,6 +34,7 @@ import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.SavedEvidence;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.core.ring.Ring;
 import org.zinder.zircon.core.ring.SeedList;
@@ -69,6 +70,7 @@ public final class ProtocolNode {
     private final BulletinGossip bulletins;
     private SizeHistory savedSizeHistory;
     private int savedRosterRevision;
+    private @Nullable Seed sharedSeed;
 
     public ProtocolNode(Host host, NodeSettings settings) {
         this.host = host;
@@ -101,6 +103,11 @@ public final class ProtocolNode {
         this.decoys = new DecoyScheduler(host, client, self.color(), ring::getNeighbors);
     }
 
+    /** Gives a new volunteer the color of {@code seed}, in which its user has read. It must precede {@link #start}. */
+    public void setSharedSeed(@Nullable Seed seed) {
+        sharedSeed = seed;
+    }
+
     /** Starts listening and joins the network. */
     public void start() {
         peers.listen();
@@ -108,7 +115,7 @@ public final class ProtocolNode {
         if (initialState.bulletin() instanceof Opaque saved) {
             bulletins.offerBulletin(saved);
         }
-        ring.start(initialState);
+        ring.start(initialState, sharedSeed);
         tunnels.start(initialState.guards(), savedSizeHistory.peak());
         if (peers.getSelf().role() != Role.READER && initialState.isColorCommitted() && !initialState.confined()) {
             // The previous process may have had a ring position.
@@ -213,7 +220,7 @@ public final class ProtocolNode {
         host.stateStore()
                 .save(
                         new StateStore.SavedState(
-                                peers.getSelf().color(),
+                                peers.isConfined() ? peers.getSelf().color() : peers.getCertifiedColor(),
                                 ring.getEntrySeed(),
                                 tunnels.listGuardSample(),
                                 ring.listKnownPeers(),
@@ -325,6 +332,11 @@ public final class ProtocolNode {
         @Override
         public void saveState(Runnable onDurable) {
             ProtocolNode.this.saveState(onDurable);
+        }
+
+        @Override
+        public boolean hasRecentRequest() {
+            return client.hasRecentRequest();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.client;
 
+import java.time.Duration;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Member;
@@ -10,6 +11,9 @@ import org.zinder.zircon.core.tunnel.Tunnels;
 
 /** The sessions of one node and the tunnels that they share. */
 public final class Client {
+    /** Longer than the pauses of a transfer that a command or a player continues. */
+    private static final Duration REQUEST_MEMORY = Duration.ofMinutes(5);
+
     final Host host;
     final int replicaCount;
     final TunnelPool pool;
@@ -17,9 +21,11 @@ public final class Client {
 
     private final Tunnels tunnels;
     private final Session sharedSession;
+    private long recentRequestUntilNanos;
 
     public Client(Host host, Tunnels tunnels, Member self, int replicaCount, Counters counters) {
         this.host = host;
+        this.recentRequestUntilNanos = host.scheduler().getNanoTime();
         this.tunnels = tunnels;
         this.replicaCount = replicaCount;
         this.pool = new TunnelPool(host, self.role(), tunnels, counters);
@@ -42,6 +48,14 @@ public final class Client {
 
     public boolean isIdle() {
         return scheduler.isIdle();
+    }
+
+    public boolean hasRecentRequest() {
+        return pool.hasEverBuiltTunnel() && host.scheduler().getNanoTime() < recentRequestUntilNanos;
+    }
+
+    void recordRequest() {
+        recentRequestUntilNanos = host.scheduler().getNanoTime() + REQUEST_MEMORY.toNanos();
     }
 
     public int getTunnelCount() {

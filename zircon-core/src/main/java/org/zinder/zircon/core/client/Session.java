@@ -108,6 +108,7 @@ final class Session implements ChunkSession {
 
     Cancellable submitRequest(
             RequestPlan plan, RequestGroup group, long deadlineNanos, BiConsumer<Answer, ColorSet> callback) {
+        client.recordRequest();
         return client.scheduler.submit(owner, group, plan, deadlineNanos, callback);
     }
 

@@ -51,7 +51,11 @@ public final class PeerTable {
     private final Map<NodeId, Peer> duplicatesById = new HashMap<>(0);
     private final RoutingTable routingTable = new RoutingTable();
     private final QueryLimiter queryLimiter;
+    private final Member certifiedSelf;
+
+    /** This node with the color that it has without a ring position. */
     private Member self;
+
     private boolean confined;
     private boolean colorPending;
     private boolean colorConflict;
@@ -80,6 +84,7 @@ public final class PeerTable {
 
     public PeerTable(Host host, Member self, Listener listener) {
         this.host = host;
+        this.certifiedSelf = self;
         this.self = self;
         this.confined = self.role() == Role.READER;
         this.listener = listener;
@@ -128,7 +133,7 @@ public final class PeerTable {
         testerAddress = address;
     }
 
-    /** Sets a reader's color. While it is {@code pending}, a seed of any color may answer her dial. */
+    /** Sets this node's color without a ring position. While it is {@code pending}, a seed of any color may answer a dial. */
     public void setReaderColor(Color color, boolean pending) {
         self = new Member(self.id(), self.role(), color);
         colorPending = pending;
@@ -144,8 +149,20 @@ public final class PeerTable {
         return colorConflict;
     }
 
+    /** This node with its present color, which is the certified one on the ring. */
     public Member getSelf() {
-        return self;
+        return isOnRing() ? certifiedSelf : self;
+    }
+
+    /** Whether this volunteer would change to {@code color} by taking or losing its ring position. */
+    public boolean isInactiveColor(Color color) {
+        return self.role() != Role.READER
+                && color != getSelf().color()
+                && (color == self.color() || color == certifiedSelf.color());
+    }
+
+    public Color getCertifiedColor() {
+        return certifiedSelf.color();
     }
 
     /** A live view of all open links, in the order in which they opened. */
@@ -205,7 +222,7 @@ public final class PeerTable {
         int uplink = host.transport().getUplinkBytesPerSecond();
         return address == null
                 ? null
-                : new Contact(self.id(), self.color(), address, uplink, reachability != Reachability.DIRECT);
+                : new Contact(self.id(), certifiedSelf.color(), address, uplink, reachability != Reachability.DIRECT);
     }
 
     public void advertiseReachability(Reachability current) {

@@ -20,7 +20,6 @@ import org.zinder.zircon.core.message.PeerStatus.Interest;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
-import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -39,6 +38,9 @@ final class Bootstrap {
 
     /** A single seed may answer every lookup with invented contacts. */
     private static final int MIN_OWN_COLOR_SEED_COUNT = 2;
+
+    /** After this long, a joiner whose color has few seeds dials the others too, because those few may be obstructing it. */
+    private static final Duration OWN_SEEDS_TIMEOUT = Duration.ofMinutes(1);
 
     /** Once a node has links, it contacts a seed in one round of this many, which keeps the seeds' load low. */
     private static final int ROUNDS_PER_SEED_CONTACT = 16;
@@ -63,6 +65,7 @@ final class Bootstrap {
     private final Dialer dialer;
     private final Router router;
     private final SeedList seeds;
+    private final VolunteerColor volunteerColor;
     private final Consumer<List<Contact>> contactConsumer;
     private final BooleanSupplier intact;
     private final Alarm alarm;
@@ -73,11 +76,12 @@ final class Bootstrap {
     private final Set<InetSocketAddress> dialedSeeds = new HashSet<>(4);
     private final Map<InetSocketAddress, Peer> linkedSeeds = new HashMap<>(4);
     private final Set<InetSocketAddress> mergeAddresses = new LinkedHashSet<>(0);
+    private final Set<InetSocketAddress> failedSeeds = new HashSet<>(0);
+    private long startedAtNanos;
     private int remainingMergeRounds;
     private int mergingNodeCount;
     private int nextSeedIndex;
     private boolean entered;
-    private boolean seedDialFailed;
     private boolean urgent = true;
 
     Bootstrap(
@@ -86,6 +90,7 @@ final class Bootstrap {
             Dialer dialer,
             Router router,
             SeedList seeds,
+            VolunteerColor volunteerColor,
             Consumer<List<Contact>> contactConsumer,
             BooleanSupplier intact) {
         this.host = host;
@@ -93,6 +98,7 @@ final class Bootstrap {
         this.dialer = dialer;
         this.router = router;
         this.seeds = seeds;
+        this.volunteerColor = volunteerColor;
         this.contactConsumer = contactConsumer;
         this.intact = intact;
         this.alarm = new Alarm(host.scheduler(), this::runRound);
@@ -102,6 +108,7 @@ final class Bootstrap {
     }
 
     void start(List<Contact> knownPeers) {
+        startedAtNanos = host.scheduler().getNanoTime();
         knownPeers.forEach(this::remember);
         nextSeedIndex = seeds.hasAddedSeeds()
                 ? -1
@@ -158,7 +165,9 @@ final class Bootstrap {
         if (peers.isConfined()) {
             return;
         }
-        runMergeRound();
+        if (!volunteerColor.isJoiningWithinColor() || haveOwnSeedsFailed()) {
+            runMergeRound();
+        }
         long ringPeerCount = peers.getPeers().stream().filter(Peer::isOnRing).count();
         boolean isolated = ringPeerCount == 0;
         urgent = isolated
@@ -207,14 +216,19 @@ final class Bootstrap {
 
     /** A joiner may turn out to be unreachable, and then only its own color should have its address ({@code unlinkable}). */
     private List<InetSocketAddress> listSeedsToDial() {
-        if (peers.isOnRing() || seedDialFailed || seeds.hasAddedSeeds()) {
+        if (peers.isOnRing() || seeds.hasAddedSeeds()) {
             return seeds.listAddresses();
         }
-        List<InetSocketAddress> ofOwnColor = seeds.getAuthoritySeeds().stream()
-                .filter(seed -> seed.hasColor(peers.getSelf().color()))
-                .map(Seed::address)
-                .toList();
-        return ofOwnColor.size() < MIN_OWN_COLOR_SEED_COUNT ? seeds.listAddresses() : ofOwnColor;
+        List<InetSocketAddress> ofOwnColor = seeds.listAddresses(peers.getSelf().color());
+        boolean dialsOwnColorOnly = volunteerColor.isJoiningWithinColor()
+                ? volunteerColor.isLimitedToOwnSeeds() || !haveOwnSeedsFailed()
+                : failedSeeds.isEmpty() && ofOwnColor.size() >= MIN_OWN_COLOR_SEED_COUNT;
+        return dialsOwnColorOnly ? ofOwnColor : seeds.listAddresses();
+    }
+
+    private boolean haveOwnSeedsFailed() {
+        return failedSeeds.containsAll(seeds.listAddresses(peers.getSelf().color()))
+                || host.scheduler().getNanoTime() - startedAtNanos > OWN_SEEDS_TIMEOUT.toNanos();
     }
 
     private void dialSeed(InetSocketAddress seed) {
@@ -223,8 +237,9 @@ final class Bootstrap {
         } else if (dialedSeeds.add(seed)) {
             dialer.dial(seed, peer -> {
                 dialedSeeds.remove(seed);
-                seedDialFailed |= peer == null;
-                if (peer != null) {
+                if (peer == null) {
+                    failedSeeds.add(seed);
+                } else {
                     linkedSeeds.put(seed, peer);
                     enterThrough(peer);
                 }

@@ -98,16 +98,16 @@ final class ConfinedBootstrap {
 
     /**
      * A volunteer that was unreachable starts confined, and repeats its test within its color. If no node of that color
-     * answers, the confinement ends and {@code onConfinementEnded} runs.
+     * answers, the confinement ends and {@code onConfinementEnded} runs, unless {@code isLimitedToOwnSeeds} holds.
      */
-    void startAsVolunteer(StateStore.SavedState state, Runnable onConfinementEnded) {
+    void startAsVolunteer(StateStore.SavedState state, boolean isLimitedToOwnSeeds, Runnable onConfinementEnded) {
         if (!state.confined()) {
             return;
         }
         peers.confine(List.of());
         alarm.runWithin(MIN_ROUND_INTERVAL);
         host.scheduler().schedule(CONFINED_START_TIMEOUT, () -> {
-            if (!everLinked) {
+            if (!everLinked && !isLimitedToOwnSeeds) {
                 peers.endConfinement();
                 onConfinementEnded.run();
             }
@@ -180,9 +180,7 @@ final class ConfinedBootstrap {
     }
 
     private void selectEntrySeed() {
-        List<Seed> identified = seeds.listEntryCandidates().stream()
-                .filter(seed -> seed.identity() != null)
-                .toList();
+        List<Seed> identified = SeedList.selectEntrySeeds(seeds.listEntryCandidates());
         if (!readerColor.isCommitted()
                 && readerColor.getPendingSeed() == null
                 && openSeedDialCount == 0

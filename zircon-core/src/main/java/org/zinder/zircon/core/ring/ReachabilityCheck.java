@@ -3,6 +3,7 @@ package org.zinder.zircon.core.ring;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Transport;
@@ -35,6 +36,7 @@ final class ReachabilityCheck {
     private final PeerTable peers;
     private final Dialer dialer;
     private final TesterSelector testers;
+    private final BooleanSupplier hasRecentRequest;
     private final Runnable changeListener;
 
     private final Alarm alarm;
@@ -58,7 +60,14 @@ final class ReachabilityCheck {
     private record Test(Contact tester, Reachability tested, InetSocketAddress ownAddress) {}
 
     /** {@code changeListener} runs after each change of the reachability, and after each failed test off the ring. */
-    ReachabilityCheck(Host host, PeerTable peers, Dialer dialer, TesterSelector testers, Runnable changeListener) {
+    ReachabilityCheck(
+            Host host,
+            PeerTable peers,
+            Dialer dialer,
+            TesterSelector testers,
+            BooleanSupplier hasRecentRequest,
+            Runnable changeListener) {
+        this.hasRecentRequest = hasRecentRequest;
         this.dialer = dialer;
         this.host = host;
         this.peers = peers;
@@ -151,7 +160,7 @@ final class ReachabilityCheck {
         } else if (++untestedRoundCount >= MAX_UNTESTED_ROUNDS) {
             boolean assumedReachable = verifiedAddress == null
                     && (peers.isConfined()
-                            ? mapping == PortMapping.ENDPOINT_INDEPENDENT
+                            ? mapping == PortMapping.ENDPOINT_INDEPENDENT && !isColorChangeDeferred()
                             : mapping != PortMapping.ENDPOINT_DEPENDENT);
             setReachability(
                     assumedReachable ? Reachability.DIRECT : Reachability.NONE,
@@ -192,7 +201,7 @@ final class ReachabilityCheck {
         boolean contacted = test.tested() == Reachability.DIRECT
                 ? dialer.hasRecentlyContacted(test.tester().address())
                 : !linked && peers.findPeer(test.tester().id()) != null;
-        if (contacted) {
+        if (contacted || (linked && isColorChangeDeferred())) {
             finishInconclusiveRound();
         } else if (linked) {
             conclude(test.tested(), test.ownAddress());
@@ -202,6 +211,13 @@ final class ReachabilityCheck {
         } else {
             conclude(Reachability.NONE, test.ownAddress());
         }
+    }
+
+    /** The color of the ring position would let the guards of a running transfer see its remaining keys ({@code unlinkable}). */
+    private boolean isColorChangeDeferred() {
+        return peers.isConfined()
+                && peers.getSelf().color() != peers.getCertifiedColor()
+                && hasRecentRequest.getAsBoolean();
     }
 
     /** Loss, overload or a lying tester can only make a result worse, so two rounds must agree on a downgrade. */

@@ -32,6 +32,7 @@ public final class Ring implements RingView {
     private final NetworkSize networkSize;
     private final Quorum quorum;
     private final RoutingLinks routingLinks;
+    private final VolunteerColor volunteerColor;
     private final Bootstrap bootstrap;
     private final ReachabilityCheck reachabilityCheck;
     private final NatTraversalHandler natTraversal;
@@ -49,6 +50,9 @@ public final class Ring implements RingView {
 
         /** Saves the node's state, and runs {@code onDurable} once it is on disk. */
         void saveState(Runnable onDurable);
+
+        /** Whether one of this node's transfers may still be running. */
+        boolean hasRecentRequest();
     }
 
     public Ring(
@@ -74,22 +78,26 @@ public final class Ring implements RingView {
                 ringLinks.getUnreachableNodes(),
                 this::notifyChanged);
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
-        this.bootstrap =
-                new Bootstrap(host, peers, dialer, router, seeds, ringLinks::offerContacts, this::isNetworkIntact);
+        this.volunteerColor = new VolunteerColor(peers, seeds);
+        this.bootstrap = new Bootstrap(
+                host, peers, dialer, router, seeds, volunteerColor, ringLinks::offerContacts, this::isNetworkIntact);
         this.ownContact = new OwnContact(host, peers, seeds, bootstrap::findLinkedSeed);
         this.guardDirectory = new GuardDirectory(host, peers, router, this::rememberVerified);
         this.confinedBootstrap = new ConfinedBootstrap(host, peers, dialer, seeds, guardDirectory, listener::saveState);
-        TesterSelector testers =
-                new TesterSelector(host, peers, dialer, router, guardDirectory, ringLinks::checkOwnContact);
-        this.reachabilityCheck = new ReachabilityCheck(host, peers, dialer, testers, this::onReachabilityChanged);
+        TesterSelector testers = new TesterSelector(
+                host, peers, dialer, router, guardDirectory, volunteerColor, ringLinks::checkOwnContact);
+        this.reachabilityCheck = new ReachabilityCheck(
+                host, peers, dialer, testers, listener::hasRecentRequest, this::onReachabilityChanged);
         this.natTraversal = new NatTraversalHandler(host, peers, dialer);
     }
 
-    public void start(StateStore.SavedState state) {
+    /** See {@link VolunteerColor#restoreState} for {@code sharedSeed}. */
+    public void start(StateStore.SavedState state, @Nullable Seed sharedSeed) {
         if (peers.getSelf().role() == Role.READER) {
             confinedBootstrap.startAsReader(state);
         } else {
-            confinedBootstrap.startAsVolunteer(state, bootstrap::runRoundNow);
+            volunteerColor.restoreState(state, sharedSeed);
+            confinedBootstrap.startAsVolunteer(state, volunteerColor.isLimitedToOwnSeeds(), bootstrap::runRoundNow);
             Stream<Contact> guards = state.guards().stream()
                     .map(StateStore.SavedGuard::contact)
                     .filter(guard -> !guard.needsHolePunch());
@@ -139,7 +147,7 @@ public final class Ring implements RingView {
     }
 
     public @Nullable Seed getEntrySeed() {
-        return confinedBootstrap.getEntrySeed();
+        return peers.getSelf().role() == Role.READER ? confinedBootstrap.getEntrySeed() : volunteerColor.getEntrySeed();
     }
 
     public @Nullable InetSocketAddress getSeedToRedial() {
@@ -262,6 +270,7 @@ public final class Ring implements RingView {
     }
 
     private void onReachabilityChanged() {
+        volunteerColor.onReachabilityChanged(reachabilityCheck.isUnreachable());
         ringLinks.onReachabilityChanged();
         quorum.onReachabilityChanged();
         bootstrap.onReachabilityChanged();

@@ -5,11 +5,16 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.NodeSettings;
+import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.TrustPolicy;
 
 /** The seeds of the invite or of the newest bulletin, and those that the user has added. */
 public final class SeedList {
+    /** A color with fewer seeds depends on one member. */
+    private static final int MIN_ENTRY_SEED_COUNT = 2;
+
     private final List<Seed> addedSeeds;
     private List<Seed> authoritySeeds;
     private @Nullable TrustPolicy bulletinPolicy;
@@ -41,6 +46,35 @@ public final class SeedList {
                 .map(Seed::address)
                 .distinct()
                 .toList();
+    }
+
+    List<InetSocketAddress> listAddresses(Color color) {
+        return filterByColor(authoritySeeds, color).stream().map(Seed::address).toList();
+    }
+
+    boolean isListed(NodeId id) {
+        return authoritySeeds.stream()
+                .anyMatch(seed -> seed.identity() instanceof Seed.Identity identity
+                        && identity.id().equals(id));
+    }
+
+    /**
+     * Returns the {@code candidates} of the entry color: the first color that has two, or else one. Devices at one address
+     * share no state, so they get the same color only if the choice is not random ({@code unlinkable}).
+     */
+    static List<Seed> selectEntrySeeds(List<Seed> candidates) {
+        List<Seed> selected = List.of();
+        for (Color color : Color.ALL) {
+            List<Seed> ofColor = filterByColor(candidates, color);
+            if (selected.size() < Math.min(ofColor.size(), MIN_ENTRY_SEED_COUNT)) {
+                selected = ofColor;
+            }
+        }
+        return selected;
+    }
+
+    private static List<Seed> filterByColor(List<Seed> seeds, Color color) {
+        return seeds.stream().filter(seed -> seed.hasColor(color)).toList();
     }
 
     boolean hasAddedSeeds() {

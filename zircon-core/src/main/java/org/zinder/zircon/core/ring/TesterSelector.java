@@ -17,6 +17,7 @@ import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Member;
+import org.zinder.zircon.core.model.SignedContact;
 import org.zinder.zircon.core.routing.Router;
 
 /**
@@ -25,12 +26,17 @@ import org.zinder.zircon.core.routing.Router;
  * that is not confined yet uses other colors, where its own has too few nodes.
  */
 final class TesterSelector {
+    /** The searches in a row that must find no tester of a joiner's color before it uses another. */
+    private static final int MAX_FAILED_SEARCH_COUNT = 3;
+
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
     private final Router router;
     private final GuardDirectory directory;
+    private final VolunteerColor volunteerColor;
     private final Consumer<Contact> ownContactListener;
+    private int failedSearchCount;
 
     /** The outcome of one search. */
     sealed interface Result {}
@@ -50,12 +56,14 @@ final class TesterSelector {
             Dialer dialer,
             Router router,
             GuardDirectory directory,
+            VolunteerColor volunteerColor,
             Consumer<Contact> ownContactListener) {
         this.host = host;
         this.peers = peers;
         this.dialer = dialer;
         this.router = router;
         this.directory = directory;
+        this.volunteerColor = volunteerColor;
         this.ownContactListener = ownContactListener;
     }
 
@@ -73,11 +81,13 @@ final class TesterSelector {
                                     ColorSet.of(peers.getSelf().color())))
                             .orElse(Failure.NO_UNCONTACTED_NODE)));
         } else {
-            router.lookUp(
-                    host.random().nextLong(),
-                    contacts -> selectTester(
-                            new ArrayList<>(contacts),
-                            result -> callback.accept(peers.isConfined() ? Failure.NO_ANSWER : result)));
+            Consumer<Result> unlessConfined =
+                    result -> callback.accept(peers.isConfined() ? Failure.NO_ANSWER : result);
+            if (volunteerColor.isJoiningWithinColor()) {
+                findTesterWithinColor(unlessConfined);
+            } else {
+                lookUpContacts(contacts -> selectTester(contacts, ColorSet.ALL, unlessConfined));
+            }
         }
     }
 
@@ -95,10 +105,50 @@ final class TesterSelector {
                 && own.getAddress() instanceof Inet4Address == contact.address().getAddress() instanceof Inet4Address;
     }
 
-    private void selectTester(List<Contact> contacts, Consumer<Result> callback) {
+    /** Only signed addresses count, because any member on a lookup's path can name its own with a false color. */
+    private void findTesterWithinColor(Consumer<Result> callback) {
+        directory.lookUpCandidates(null, candidates -> {
+            List<Contact> verified = candidates.stream()
+                    .filter(directory::verifyCandidate)
+                    .map(SignedContact::contact)
+                    .toList();
+            if (verified.stream().noneMatch(this::isUncontacted)) {
+                lookUpContacts(contacts -> selectTesterOfAnyColor(contacts, callback));
+                return;
+            }
+            failedSearchCount = 0;
+            // This lookup only checks for another user of the invite.
+            lookUpContacts(_ -> {});
+            ColorSet ownColor = ColorSet.of(peers.getSelf().color());
+            selectTester(verified, peers.drawRingPeer(ownColor) != null ? ownColor : ColorSet.ALL, callback);
+        });
+    }
+
+    /** Without any tester the joiner would take a ring position, unless its {@link PortMapping} excludes that. */
+    private void selectTesterOfAnyColor(List<Contact> contacts, Consumer<Result> callback) {
+        if (PortMapping.classifyMapping(peers, host.transport().getLocalPort()) == PortMapping.ENDPOINT_DEPENDENT) {
+            callback.accept(Failure.NO_UNCONTACTED_NODE);
+        } else if (contacts.stream().anyMatch(this::isUncontacted) && ++failedSearchCount < MAX_FAILED_SEARCH_COUNT) {
+            callback.accept(Failure.NO_ANSWER);
+        } else {
+            selectTester(contacts, ColorSet.ALL, callback);
+        }
+    }
+
+    private void lookUpContacts(Consumer<List<Contact>> callback) {
+        router.lookUp(host.random().nextLong(), contacts -> {
+            // A second user of an invite never passes the test, so this is its only chance to notice the first.
+            contacts.stream()
+                    .filter(contact -> contact.id().equals(peers.getSelf().id()))
+                    .forEach(ownContactListener);
+            callback.accept(contacts);
+        });
+    }
+
+    /** {@code defaultPathColors} carry the request if {@code candidates} has no relay. */
+    private void selectTester(List<Contact> candidates, ColorSet defaultPathColors, Consumer<Result> callback) {
         Member self = peers.getSelf();
-        // A second user of an invite never passes the test, so this is its only chance to notice the first.
-        contacts.stream().filter(contact -> contact.id().equals(self.id())).forEach(ownContactListener);
+        List<Contact> contacts = new ArrayList<>(candidates);
         Collections.shuffle(contacts, host.random());
         Contact tester = contacts.stream()
                 .filter(this::isUncontacted)
@@ -115,7 +165,7 @@ final class TesterSelector {
                 .min(Comparator.comparing(this::isUncontacted))
                 .orElse(null);
         if (relay == null || peers.isOnRing() || !hasOwnAddressFamily(relay)) {
-            callback.accept(new Tester(tester, null, ColorSet.ALL));
+            callback.accept(new Tester(tester, null, defaultPathColors));
             return;
         }
         ColorSet pathColors = new ColorSet(

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.StateStore;
@@ -59,6 +60,10 @@ final class GuardSet {
     private final Alarm alarm;
     private final Backoff drawBackoff;
     private final List<SampledGuard> sample = new ArrayList<>();
+
+    /** The sample of a volunteer's other color, if it has one on the ring and another without a ring position. */
+    private List<StateStore.SavedGuard> inactiveSample = List.of();
+
     private List<Peer> linked = List.of();
     private boolean started;
     private int openDrawCount;
@@ -83,8 +88,15 @@ final class GuardSet {
         this.drawAtNanos = host.scheduler().getNanoTime();
     }
 
-    /** Guards of another color were saved under another invite. They could see this node's keys ({@code unlinkable}). */
+    /** Guards of another color than the present one stay unused. They could see this node's keys ({@code unlinkable}). */
     void loadSample(List<StateStore.SavedGuard> saved) {
+        sample.forEach(SampledGuard::unlink);
+        sample.clear();
+        linked = List.of();
+        inactiveSample = saved.stream()
+                .filter(guard -> peers.isInactiveColor(guard.contact().color()))
+                .limit(MAX_SAMPLE_SIZE)
+                .toList();
         saved.stream()
                 .filter(guard -> guard.contact().color() == peers.getSelf().color())
                 .limit(MAX_SAMPLE_SIZE)
@@ -98,8 +110,11 @@ final class GuardSet {
     }
 
     List<StateStore.SavedGuard> listSample() {
-        return sample.stream()
-                .map(guard -> new StateStore.SavedGuard(guard.getContact(), getSavedFailureCount(guard)))
+        return Stream.concat(
+                        sample.stream()
+                                .map(guard ->
+                                        new StateStore.SavedGuard(guard.getContact(), getSavedFailureCount(guard))),
+                        inactiveSample.stream())
                 .toList();
     }
 
@@ -330,6 +345,7 @@ final class GuardSet {
     private boolean isDrawable(Contact contact) {
         // A node off the ring may be behind a NAT that defeats hole punches, so it tries another lookup first.
         return (peers.isOnRing() || lastDrawFailed || !contact.needsHolePunch())
+                && contact.color() == peers.getSelf().color()
                 && dialer.isDialable(contact)
                 && findEntry(contact.id())
                         .map(guard -> guard.getPeer() == null

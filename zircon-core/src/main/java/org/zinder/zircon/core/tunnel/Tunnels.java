@@ -54,6 +54,7 @@ public final class Tunnels {
     private final Exit.Context exitContext;
     private final Alarm settledAlarm;
     private final Alarm pauseAlarm;
+    private Color guardColor;
     private int sizeAtLastDraw;
     private int lastNeighborCount;
     private boolean unreachable;
@@ -68,7 +69,7 @@ public final class Tunnels {
         /** The existing tunnels were drawn from a much smaller network. */
         void onNetworkGrown();
 
-        /** This node has lost its ring position, so its tunnels must carry no further request ({@code unlinkable}). */
+        /** This node has lost its ring position or changed its color, so its tunnels must carry no further request ({@code unlinkable}). */
         void onRingLeft();
 
         void onGuardLoadChanged(int guardLoad);
@@ -89,6 +90,7 @@ public final class Tunnels {
         this.host = host;
         this.peers = peers;
         this.listener = listener;
+        this.guardColor = peers.getSelf().color();
         this.guards = new GuardSet(
                 host, peers, dialer, new GuardSampler(host.random(), peers, guardDirectory), this::onGuardsChanged);
         this.guardLoad = new GuardLoad(host.scheduler(), this::countGuardClients, listener::onGuardLoadChanged);
@@ -109,6 +111,7 @@ public final class Tunnels {
 
     public void start(List<StateStore.SavedGuard> savedGuards, int savedSizePeak) {
         sizeAtLastDraw = savedSizePeak;
+        guardColor = getOwnColor();
         guards.loadSample(savedGuards);
         if (peers.isConfined()) {
             guards.start();
@@ -118,6 +121,11 @@ public final class Tunnels {
     /** A volunteer's guards wait for this, because the result decides how they are drawn. */
     public void onReachabilityTested(boolean isUnreachable) {
         unreachable = isUnreachable;
+        if (guardColor != getOwnColor()) {
+            guardColor = getOwnColor();
+            guards.loadSample(guards.listSample());
+            listener.onRingLeft();
+        }
         if (wasOnRing && !peers.isOnRing()) {
             pauseAfterRingDeparture();
             listener.onRingLeft();
@@ -170,7 +178,16 @@ public final class Tunnels {
 
     /** Calls back once, never inside this call, with a tunnel through {@code guard} or with null. */
     public void openTunnel(Peer guard, Consumer<@Nullable Channel> callback) {
-        var _ = new Origin(host, segmentTable, peers.getSelf().color(), guard, callback);
+        Color color = getOwnColor();
+        var _ = new Origin(host, segmentTable, color, guard, channel -> {
+            if (channel != null && color != getOwnColor()) {
+                // Its keys could reach the guards of the new color.
+                channel.close();
+                callback.accept(null);
+            } else {
+                callback.accept(channel);
+            }
+        });
     }
 
     public void onPeerChanged(Peer peer) {
@@ -259,8 +276,9 @@ public final class Tunnels {
     private boolean isAdmissible(Peer sender, int tunnelId, Query.OpenTunnel query) {
         boolean fromOwnColor = sender.getMember().role() == Role.READER
                 || sender.getMember().color() == peers.getSelf().color();
+        // Without a ring position, a volunteer has the color of its entry seed, like a reader.
         return peers.isOnRing()
-                && fromOwnColor == (query.position() == TunnelPosition.STEM)
+                && (query.position() == TunnelPosition.STEM ? fromOwnColor || !sender.isOnRing() : !fromOwnColor)
                 && query.handshakeOffer().getSizeBytes() <= MAX_OFFER_BYTES
                 && !segmentTable.hasInboundSegment(sender, tunnelId)
                 && admission.tryAdmit(sender, query.position());

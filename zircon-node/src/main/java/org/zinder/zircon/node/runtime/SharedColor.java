@@ -83,6 +83,20 @@ final class SharedColor implements Closeable {
         return shared != null && shared.pendingSeed() != null ? shared : ownState;
     }
 
+    /** Returns a node of the recorded color, or null without a readable record. */
+    synchronized @Nullable Seed findRecordedSeed() {
+        try {
+            if (readCommittedState() instanceof SavedState shared && !shared.hasColorConflict()) {
+                return shared.entrySeed() != null || shared.guards().isEmpty()
+                        ? shared.entrySeed()
+                        : createGuardSeed(shared);
+            }
+        } catch (IOException | ConfigException exception) {
+            LOG.debug("Cannot read {}: {}", file, exception.toString());
+        }
+        return null;
+    }
+
     /** Records the color of a reader of this network in {@code dataDirectory}, if none is recorded. Release 0.2.0 recorded none. */
     synchronized void importColor(DataDirectory dataDirectory) {
         try {
@@ -168,15 +182,21 @@ final class SharedColor implements Closeable {
     /** Two colors of readers are recorded as a conflict. A volunteer of another color only stops its own tunnels. */
     private boolean checkForOtherColor(SavedState shared, @Nullable SavedState ownState) {
         if (invite.getMember().role() != Role.READER) {
-            return shared.color() != invite.getMember().color();
+            return (ownState != null && ownState.entrySeed() instanceof Seed entrySeed)
+                    ? !entrySeed.hasColor(shared.color())
+                    : shared.color() != invite.getMember().color();
         }
         if (ownState == null || ownState.guards().isEmpty() || ownState.color() == shared.color()) {
             return false;
         }
-        Contact guard = ownState.guards().getFirst().contact();
-        Seed conflicting = new Seed(guard.address(), new Seed.Identity(guard.id(), ownState.color()));
+        Seed conflicting = createGuardSeed(ownState);
         recordState(new SavedState(shared.color(), conflicting, List.of(), List.of(), SizeHistory.UNKNOWN, null));
         return true;
+    }
+
+    private static Seed createGuardSeed(SavedState state) {
+        Contact guard = state.guards().getFirst().contact();
+        return new Seed(guard.address(), new Seed.Identity(guard.id(), state.color()));
     }
 
     /** Releases the lock. */
@@ -196,7 +216,7 @@ final class SharedColor implements Closeable {
 
     /**
      * Returns null if the file needs no change. A reader's guards stay in her data directory, which may be encrypted. A
-     * volunteer has no entry seed, and its color may have no seed at all, so other readers join through its guards.
+     * volunteer without an entry seed may have a color without seeds, so other readers join through its guards.
      */
     private @Nullable SavedState createUpdate(SavedState state) throws IOException {
         boolean required = readCommittedState() instanceof SavedState shared
@@ -229,6 +249,7 @@ final class SharedColor implements Closeable {
         }
         // A volunteer keeps its guards current until a command uses the file, which adds a size history.
         return state.confined()
+                && state.entrySeed() == null
                 && shared.color() == state.color()
                 && shared.sizeHistory().equals(SizeHistory.UNKNOWN)
                 && !state.guards().isEmpty()

@@ -21,6 +21,7 @@ import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.ConfigLoader;
@@ -112,8 +113,10 @@ public final class ZirconNode implements AutoCloseable {
 
         SharedColor sharedColor = files.sharedColor();
         boolean hasColorConflict = sharedColor != null && sharedColor.checkRecord(stateStore.load());
+        Seed sharedSeed = sharedColor == null ? null : sharedColor.findRecordedSeed();
         loop.runAndWait(() -> {
             startNanos = loop.getNanoTime();
+            protocol.setSharedSeed(sharedSeed);
             invite.findSignedBulletin().ifPresent(protocol::offerBulletin);
             protocol.start();
             if (!(stateStore.load() instanceof StateStore.SavedState saved)

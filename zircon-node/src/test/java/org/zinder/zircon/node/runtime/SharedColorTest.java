@@ -158,6 +158,21 @@ class SharedColorTest {
     }
 
     @Test
+    void volunteerOfAnyCertifiedColorHasNoConflictWithTheRecordedSeed() throws IOException {
+        SavedState green = createSharedColor(Role.READER).adoptColor(createReaderState(Color.GREEN));
+
+        for (Invite invite : authority.mintInvites(Role.VOLUNTEER, Color.COUNT)) {
+            SharedColor volunteer = new SharedColor(directory, invite);
+            Seed seed = volunteer.findRecordedSeed();
+
+            assertThat(seed).isEqualTo(green.entrySeed());
+            assertThat(volunteer.checkRecord(new SavedState(
+                            invite.getMember().color(), seed, List.of(), List.of(), SizeHistory.UNKNOWN, null)))
+                    .isFalse();
+        }
+    }
+
+    @Test
     void colorOfAnUnrecordedDataDirectoryIsImportedForItsOwnNetworkOnly(@TempDir Path path) throws IOException {
         DataDirectory dataDirectory = new DataDirectory(path);
         FileStateStore.writeState(dataDirectory.getStateFile(), createReaderState(Color.GREEN));

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.Operation;
+import org.zinder.zircon.core.message.Query;
 import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 /**
- * Counts the nodes without a ring position that a restart gives links to two colors, or leaves without a tunnel. Each
+ * Counts the nodes without a ring position that a start or restart gives links to two colors, or leaves without a tunnel. Each
  * control has the behavior of release 0.2.0.
  */
 final class RestartExperiment {
@@ -44,7 +46,9 @@ final class RestartExperiment {
         return List.of(
                 createFinding(prefix + "readers interrupted while a seed answers", this::measureInterruptedDials),
                 createFinding(prefix + "readers whose guard has a new invite", this::measureReinstalledGuards),
-                createFinding(prefix + "restarted unreachable volunteers", this::measureVolunteers));
+                createFinding(prefix + "restarted unreachable volunteers", this::measureVolunteers),
+                createFinding(prefix + "unreachable volunteers at their first start", this::measureFirstStarts),
+                createFinding(prefix + "readers with two devices", this::measureSecondDevices));
     }
 
     private static Finding createFinding(String description, Function<Boolean, Share> measurement) {
@@ -80,9 +84,35 @@ final class RestartExperiment {
     private Share measureVolunteers(boolean isControl) {
         List<Subject> volunteers = createSubjects(Role.VOLUNTEER);
         joinAndStop(volunteers);
-        // The first start contacts all colors, which is a known issue.
+        // These invites identify no seed, so the first start contacts all colors, which is a known issue.
         volunteers.forEach(volunteer -> volunteer.linkedColors.clear());
         return measureRestarts(volunteers, isControl);
+    }
+
+    /** Without the seed's identity, a volunteer keeps its certified color. */
+    private Share measureFirstStarts(boolean isControl) {
+        List<Subject> volunteers = createSubjects(Role.VOLUNTEER);
+        setSeeds(volunteers, List.of(listedSeed), !isControl);
+        return measureStarts(volunteers, isControl);
+    }
+
+    /** Without the seeds' identities, a reader draws her color at random. */
+    private Share measureSecondDevices(boolean isControl) {
+        List<Subject> readers = createSubjects(Role.READER);
+        setSeeds(readers, network.getNodes().subList(0, Color.COUNT), !isControl);
+        joinAndStop(readers);
+        readers.forEach(reader -> reader.node.wipeDisk());
+        return measureStarts(readers, isControl);
+    }
+
+    private static void setSeeds(List<Subject> subjects, List<SimulatedNode> seeds, boolean areIdentified) {
+        for (Subject subject : subjects) {
+            if (areIdentified) {
+                subject.node.setIdentifiedSeeds(seeds);
+            } else {
+                subject.node.setSeeds(seeds);
+            }
+        }
     }
 
     private List<Subject> createSubjects(Role role) {
@@ -99,12 +129,14 @@ final class RestartExperiment {
     }
 
     private Share measureRestarts(List<Subject> subjects, boolean isControl) {
-        for (Subject subject : subjects) {
-            if (isControl) {
-                subject.removeProtections();
-            }
-            subject.node.start();
+        if (isControl) {
+            subjects.forEach(Subject::removeProtections);
         }
+        return measureStarts(subjects, isControl);
+    }
+
+    private Share measureStarts(List<Subject> subjects, boolean isControl) {
+        subjects.forEach(subject -> subject.node.start());
         network.simulator.runFor(JOIN_TIME);
         Share share = Share.measure(
                 subjects,
@@ -114,7 +146,7 @@ final class RestartExperiment {
         return share;
     }
 
-    /** Records the colors to which one node sends messages. */
+    /** Records the colors to which one node sends messages, or which may carry a request to test it. */
     private final class Subject implements Interceptor {
         final SimulatedNode node;
         final Set<Color> linkedColors = EnumSet.noneOf(Color.class);
@@ -154,6 +186,10 @@ final class RestartExperiment {
         @Override
         public Message onSend(Link link, Message message) {
             linkedColors.add(link.getRemoteMember().color());
+            if (message instanceof Message.Request(var _, Query.Route route)
+                    && route.operation() instanceof Operation.DialBack) {
+                linkedColors.addAll(route.allowedColors().toList());
+            }
             return message;
         }
 

@@ -57,7 +57,8 @@ class UnreachableVolunteerTest {
             contactedColors.clear();
             addVolunteer(List.copyOf(network.getNodes().subList(0, 2 * Color.COUNT)));
 
-            assertThat(contactedColors).containsExactly(volunteer.getMember().color());
+            assertThat(contactedColors)
+                    .containsExactly(Networks.getStatus(volunteer).color());
         }
     }
 
@@ -75,8 +76,7 @@ class UnreachableVolunteerTest {
 
     @Test
     @ExpectedToFail(
-            value =
-                    "a volunteer without seeds of its color joins through another before it knows that it is unreachable",
+            value = "a volunteer whose invite identifies no seed joins through any color",
             withExceptions = AssertionError.class)
     void firstStartContactsTheOwnColorOnly() {
         startVolunteer(40);
