@@ -291,8 +291,9 @@ final class ConfinedBootstrap {
         }
         if (newReader) {
             newReader = false;
+            // One save must have both, because a bulletin makes an added seed obsolete, but not a known peer.
+            verifiedPeers.addContact(peer.getContact());
             readerColor.commitToSeed(seed);
-            rememberVerified(peer.getContact());
             failedRoundCount = 0;
         }
         holdEntryLink(peer);

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -40,8 +41,10 @@ public final class ApiServer implements AutoCloseable {
     private final HttpListener listener;
 
     private final Router router;
+    private final SharedSignOut sharedSignOut;
 
-    private ApiServer(HttpListener listener, Router router) {
+    private ApiServer(HttpListener listener, Router router, SharedSignOut sharedSignOut) {
+        this.sharedSignOut = sharedSignOut;
         this.router = router;
         this.listener = listener;
     }
@@ -77,8 +80,11 @@ public final class ApiServer implements AutoCloseable {
         router.addRoute(PUT, "/v1/chunks", Access.FULL, uploadLimit.wrapHandler(chunks::putChunk));
         var publicLimit = new RequestLimit(MAX_PUBLIC_REQUEST_COUNT, "requests without a token", Duration.ZERO);
         addPageRoutes(router, authenticator, publicLimit);
-        addFileRoutes(router, authenticator, new FileService(network), publicLimit);
-        return new ApiServer(HttpListener.bind(address, router, System::nanoTime), router);
+        var service = new FileService(network);
+        var tickets = new TicketEndpoints(service);
+        addFileRoutes(router, service, tickets);
+        SharedSignOut sharedSignOut = addSignOutRoutes(router, authenticator, tickets, publicLimit);
+        return new ApiServer(HttpListener.bind(address, router, System::nanoTime), router, sharedSignOut);
     }
 
     private static void addPageRoutes(Router router, Authenticator authenticator, RequestLimit publicLimit) {
@@ -92,8 +98,7 @@ public final class ApiServer implements AutoCloseable {
         router.addRoute(POST, "/v1/sessions", Access.PUBLIC, publicLimit.wrapHandler(authenticator::createSession));
     }
 
-    private static void addFileRoutes(
-            Router router, Authenticator authenticator, FileService service, RequestLimit publicLimit) {
+    private static void addFileRoutes(Router router, FileService service, TicketEndpoints tickets) {
         var scanLimit = new RequestLimit(MAX_DIRECTORY_SCAN_COUNT, "listings and checks", PERMIT_TIMEOUT);
         var searchLimit = new RequestLimit(MAX_SEARCH_COUNT, "searches", PERMIT_TIMEOUT);
         var guard = new TransferGuard();
@@ -132,11 +137,18 @@ public final class ApiServer implements AutoCloseable {
                 Access.READ,
                 guard.wrapPrefixHandler(scanLimit.wrapPrefixHandler(collections::listEntries)));
         router.addPrefixRoute(GET, "/v1/roots/", Access.READ, guard.wrapPrefixHandler(collections::getRoot));
-        var tickets = new TicketEndpoints(service);
         router.addRoute(POST, "/v1/tickets", Access.READ, guard.wrapHandler(tickets::createTicket));
         router.addPrefixRoute(GET, "/v1/tickets/", Access.READ, tickets::getProgress);
         router.addPrefixRoute(
                 GET, TicketEndpoints.URL_PREFIX, Access.PUBLIC, guard.wrapPrefixHandler(tickets::getFile));
+    }
+
+    private static SharedSignOut addSignOutRoutes(
+            Router router, Authenticator authenticator, TicketEndpoints tickets, RequestLimit publicLimit) {
+        var sharedSignOut = new SharedSignOut(() -> {
+            authenticator.revokeAllSessions();
+            tickets.revokeTickets(null);
+        });
         router.addRoute(DELETE, "/v1/sessions", Access.READ, exchange -> {
             authenticator.deleteSession(exchange);
             tickets.revokeTickets(exchange);
@@ -145,9 +157,16 @@ public final class ApiServer implements AutoCloseable {
         router.addRoute(POST, "/v1/sign-outs", Access.PUBLIC, publicLimit.wrapHandler(exchange -> {
             if (authenticator.revokeSession(exchange)) {
                 tickets.revokeTickets(exchange);
+                sharedSignOut.announceSignOut();
             }
             exchange.sendBytes(NO_CONTENT, "text/plain", new byte[0]);
         }));
+        return sharedSignOut;
+    }
+
+    /** Makes {@code POST /v1/sign-outs} also end the sessions and tickets of all other servers that share {@code file}. */
+    public void shareSignOuts(Path file) {
+        sharedSignOut.watchFile(file);
     }
 
     /**
@@ -176,6 +195,7 @@ public final class ApiServer implements AutoCloseable {
     /** Stops listening and aborts the requests in progress. */
     @Override
     public void close() {
+        sharedSignOut.close();
         listener.close();
     }
 }

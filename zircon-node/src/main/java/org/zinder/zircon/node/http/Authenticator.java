@@ -139,6 +139,12 @@ final class Authenticator {
         codes.clear();
     }
 
+    /** Ends all sessions and unused codes. */
+    void revokeAllSessions() {
+        codes.clear();
+        exchanges.abortExchanges(sessions.removeMatchingTokens(_ -> true)::contains, null);
+    }
+
     private static String getBearerToken(Exchange exchange) {
         String header = exchange.getHeader(HttpHeaderNames.AUTHORIZATION);
         if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Handler;
 
@@ -21,8 +22,8 @@ final class RunningExchanges {
         }
     }
 
-    /** Call this after revoking the tokens. {@code exempt} is the request that revokes them. */
-    void abortExchanges(Predicate<String> isRevoked, Exchange exempt) {
+    /** Call this after revoking the tokens. {@code exempt} is the request that revokes them, if any. */
+    void abortExchanges(Predicate<String> isRevoked, @Nullable Exchange exempt) {
         tokens.forEach((exchange, token) -> {
             if (!exchange.equals(exempt) && isRevoked.test(token)) {
                 exchange.abort();

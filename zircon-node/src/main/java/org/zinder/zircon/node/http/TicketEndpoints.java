@@ -140,7 +140,7 @@ final class TicketEndpoints {
     }
 
     /** Follows the abort of the session's requests, so a ticket that one of them issues later reaches nobody. */
-    void revokeTickets(Exchange signOut) {
+    void revokeTickets(@Nullable Exchange signOut) {
         tickets.clear();
         exchanges.abortExchanges(_ -> true, signOut);
     }

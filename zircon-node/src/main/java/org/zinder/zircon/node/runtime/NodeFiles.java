@@ -60,7 +60,7 @@ record NodeFiles(
         return openDirectory(config, diskExecutor, resources, SystemPaths.getReaderStateDirectory(), null, true);
     }
 
-    private static NodeFiles openDirectory(
+    static NodeFiles openDirectory(
             NodeConfig config,
             Executor diskExecutor,
             ResourceStack resources,

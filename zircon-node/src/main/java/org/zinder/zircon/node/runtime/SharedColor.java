@@ -53,6 +53,9 @@ final class SharedColor implements Closeable {
      * selected a color yet, the shared file stays locked until she has joined, or for {@link #FIRST_DIAL_TIMEOUT}.
      */
     synchronized @Nullable SavedState adoptColor(@Nullable SavedState ownState) throws IOException {
+        if (ownState == null || !ownState.isColorCommitted()) {
+            requireReadableRecord();
+        }
         if (readCommittedState() instanceof SavedState shared && shared.hasColorConflict()) {
             return shared;
         }
@@ -81,6 +84,19 @@ final class SharedColor implements Closeable {
         selectingColor = true;
         selectionStartNanos = System.nanoTime();
         return shared != null && shared.pendingSeed() != null ? shared : ownState;
+    }
+
+    /** A reader who took an unreadable record for an absent one could select a second color. */
+    private void requireReadableRecord() throws IOException {
+        try {
+            var _ = FileStateStore.readStateIfPresent(file);
+        } catch (FileSystemException exception) {
+            throw new ConfigException(
+                    "cannot read " + file
+                            + ", which may hold your color; make it and its directories readable for this user."
+                            + " Only if you have never read at this internet address, set $XDG_STATE_HOME to another directory instead",
+                    exception);
+        }
     }
 
     /** Returns a node of the recorded color, or null without a readable record. */

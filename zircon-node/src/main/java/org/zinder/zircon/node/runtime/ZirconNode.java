@@ -27,6 +27,7 @@ import org.zinder.zircon.node.config.ApiEndpoint;
 import org.zinder.zircon.node.config.ConfigLoader;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
+import org.zinder.zircon.node.config.SystemPaths;
 import org.zinder.zircon.node.crypto.NodeCryptography;
 import org.zinder.zircon.node.http.ApiServer;
 import org.zinder.zircon.node.identity.Invite;
@@ -133,6 +134,9 @@ public final class ZirconNode implements AutoCloseable {
                 () -> loop.callAndWait(() -> Optional.ofNullable(protocol.findSignedBulletin())),
                 bulletin -> loop.runAndWait(() -> protocol.announceBulletin(bulletin)));
         apiServer.addHomeRoute(invite::findHomeLink);
+        if (sharedColor != null) {
+            apiServer.shareSignOuts(SystemPaths.getStateHome().resolve("zircon-sign-out"));
+        }
         apiEndpoint = files.endpointPublisher().apply(apiServer.getAddress());
     }
 
@@ -180,7 +184,7 @@ public final class ZirconNode implements AutoCloseable {
                 NodeFiles::openReaderState);
     }
 
-    private static ZirconNode startOnOwnThreads(NodeConfig config, NodeFiles.Opener opener) throws IOException {
+    static ZirconNode startOnOwnThreads(NodeConfig config, NodeFiles.Opener opener) throws IOException {
         ResourceStack resources = new ResourceStack();
         return start(config, opener, resources.push(new NodeThreads(1)), NodeHooks.NONE, resources);
     }

@@ -14,6 +14,7 @@ import static org.zinder.zircon.node.http.TestServer.readStatusLine;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +121,41 @@ class AccessControlTest {
         server.postJson("", "/v1/sign-outs", Map.of("revocationToken", revocationToken));
         assertProblem(server.sendWithToken(token, "GET", "/v1/status", NO_BODY), 401);
         assertProblem(server.get(ticketUrl), 403);
+    }
+
+    @Test
+    @Timeout(120)
+    void signOutAtAnotherNodeOfTheUserEndsSessionsCodesAndTickets(@TempDir Path directory) throws Exception {
+        try (TestServer other = new TestServer()) {
+            server.shareSignOuts(directory.resolve("state/sign-out"));
+            other.shareSignOuts(directory.resolve("state/sign-out"));
+            String token = parseJson(server.postJson("", "/v1/sessions", Map.of("code", createSignInCode(Map.of()))))
+                    .get("token")
+                    .asString();
+            String unusedCode = createSignInCode(Map.of());
+            String ticketUrl = createTicketUrl(API_TOKEN, server.publishFile("a", NO_BODY));
+            String otherUrl = parseJson(other.postJson(API_TOKEN, "/v1/sign-ins", Map.of()))
+                    .get("url")
+                    .asString();
+            var otherSession = parseJson(
+                    other.postJson("", "/v1/sessions", Map.of("code", otherUrl.substring(otherUrl.indexOf('=') + 1))));
+
+            other.postJson(
+                    "",
+                    "/v1/sign-outs",
+                    Map.of(
+                            "revocationToken",
+                            otherSession.get("revocationToken").asString()));
+
+            while (server.sendWithToken(API_TOKEN, "GET", ticketUrl.replace("/t/", "/v1/tickets/"), NO_BODY)
+                            .statusCode()
+                    == 200) {
+                Thread.sleep(20);
+            }
+            assertProblem(server.get(ticketUrl), 403);
+            assertProblem(server.sendWithToken(token, "GET", "/v1/status", NO_BODY), 401);
+            assertProblem(server.postJson("", "/v1/sessions", Map.of("code", unusedCode)), 403);
+        }
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
 import org.zinder.zircon.core.file.DirectoryEncoder;
@@ -61,6 +62,10 @@ final class TestServer implements AutoCloseable {
 
     InetSocketAddress getAddress() {
         return server.getAddress();
+    }
+
+    void shareSignOuts(Path file) {
+        server.shareSignOuts(file);
     }
 
     String getOrigin() {

@@ -93,6 +93,16 @@ class SharedColorTest {
         assertThat(createSharedColor(Role.READER).adoptColor(state)).isEqualTo(state);
     }
 
+    /** A symbolic link to itself is unreadable for root too. */
+    @Test
+    void newReaderDoesNotSelectAColorWhileTheRecordIsUnreadable() throws IOException {
+        directory = Files.createSymbolicLink(directory.resolve("state"), Path.of("state"));
+
+        assertThatThrownBy(() -> createSharedColor(Role.READER).adoptColor(null))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll(directory.toString(), "may hold your color");
+    }
+
     @Test
     void secondReaderWaitsForTheColorThatAnswersTheFirstDial() throws Exception {
         SharedColor first = createSharedColor(Role.READER);

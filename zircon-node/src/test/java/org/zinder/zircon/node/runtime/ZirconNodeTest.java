@@ -104,6 +104,28 @@ class ZirconNodeTest {
     }
 
     @Test
+    void newVolunteerJoinsInTheColorOfItsUsersReader() throws IOException {
+        Invite invite = Authority.createInMemory(seeds, 12).mintInvite(Role.VOLUNTEER);
+        Path inviteFile = directory.resolve("node.invite");
+        invite.write(inviteFile);
+        Seed entrySeed = new Seed(seeds.getFirst(), new Seed.Identity(new NodeId(1, 2), Color.BLUE));
+        FileStateStore.writeState(
+                SharedStateFile.resolveFile(directory, invite, ".json"),
+                new StateStore.SavedState(Color.BLUE, entrySeed, List.of(), List.of(), SizeHistory.UNKNOWN, null));
+
+        try (ZirconNode node = ZirconNode.startOnOwnThreads(
+                new ConfigLoader(dataDirectory, Map.of(ConfigKey.LISTEN, "127.0.0.1:0")).load(inviteFile),
+                (config, executor, resources) ->
+                        NodeFiles.openDirectory(config, executor, resources, directory, null, false))) {
+            assertThat(node.getStatus().ready()).isFalse();
+        }
+
+        StateStore.SavedState saved = FileStateStore.readState(new DataDirectory(dataDirectory).getStateFile());
+        assertThat(saved.color()).isEqualTo(Color.RED);
+        assertThat(saved.entrySeed()).extracting(Seed::identity).isEqualTo(entrySeed.identity());
+    }
+
+    @Test
     void everyFileIsPrivateToItsOwner() throws IOException {
         try (var _ = startNode(Role.PUBLISHER);
                 Stream<Path> paths = Files.walk(dataDirectory)) {

@@ -212,6 +212,23 @@ class ConfinementTest {
     }
 
     @Test
+    void readerWhoCrashesRightAfterAnAddedSeedHasAnsweredRejoinsThroughIt() {
+        SimulatedNode reader = createReader();
+        reader.setIdentifiedSeeds(getNodes(0));
+        setAddedSeed(5);
+        reader.start();
+        reader.getProtocolNode().offerBulletin(signBulletin(Bulletin.INITIAL.createSuccessor()));
+        for (int step = 0; step < 1000 && Networks.getStatus(reader).color() != Color.GREEN; step++) {
+            network.runFor(Duration.ofMillis(10));
+        }
+        assertThat(reader.getStateStore().load().entrySeed()).isNotNull();
+        reader.crash();
+        network.setSettingsOperator(settings -> settings);
+
+        restartAndJoin(reader);
+    }
+
+    @Test
     void seedThatForwardsTheDialToAnotherColorDoesNotChangeTheColor() {
         SimulatedNode reader = createReader();
         reader.setIdentifiedSeeds(getNodes(0));

@@ -57,7 +57,9 @@ class SessionBrowserTest extends BrowserTestBase {
     }
 
     @Test
-    void statusReportsAHungNodeAndThenAClosedPort() throws IOException {
+    void statusReportsAHungNodeAndAClosedPortClearsThePage() throws IOException {
+        openFile("secret-name.txt", new byte[] {'a'});
+        browser.waitForText("#content h1", "secret-name");
         browser.clickButton("Status");
         browser.waitForText("#status", "Running as a publisher");
         browser.waitForText("#status", "encrypted chunk");
@@ -67,9 +69,9 @@ class SessionBrowserTest extends BrowserTestBase {
         browser.waitForElement("#health.error");
 
         apiProxy.close();
-        browser.waitForText("#status", "restarted on another port. Run “zircon open”");
-        browser.clickButton("Sign out");
         browser.waitForText("#sign-in", "zircon open");
+        assertThat(browser.getDriver().getPageSource()).doesNotContain("secret-name");
+        assertThat(browser.evaluateNumber("localStorage.length")).isZero();
     }
 
     @Test

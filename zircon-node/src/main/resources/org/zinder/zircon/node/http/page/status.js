@@ -2,9 +2,13 @@
 
 import { requestJson, sleep } from "./api.js";
 import { createElement, createNotice, formatBytes, formatCount, formatDuration, updateChildren } from "./dom.js";
+import { discardSession } from "./session-store.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
 const POLL_TIMEOUT_MILLIS = 4000;
+
+/** A browser also fails one request when the computer's network changes. */
+const MAX_CONNECTION_FAILURE_COUNT = 2;
 
 const HEADLINES = { ok: "Your node is working", warning: "Your node needs attention", error: "Your node has a problem" };
 const REACHABILITY = {
@@ -14,7 +18,10 @@ const REACHABILITY = {
   none: ["Outbound only", "This node can read, but stores nothing for others."],
 };
 
-/** Refreshes `section` and the navigation bar's `indicator` until `signal` aborts. */
+/**
+ * Refreshes `section` and the navigation bar's `indicator` until `signal` aborts. Discards the session once the node has
+ * stopped, because no sign-out at another port could clear this page then.
+ */
 export async function pollStatus(section, indicator, signal) {
   const showView = (health, view) => {
     if (signal.aborted) return;
@@ -22,12 +29,16 @@ export async function pollStatus(section, indicator, signal) {
     updateChildren(section, view);
   };
   showView("", [createNotice("", "Asking the node…")]);
+  let connectionFailureCount = 0;
   while (!signal.aborted) {
     const timeout = AbortSignal.timeout(POLL_TIMEOUT_MILLIS);
     try {
       const status = await requestJson("/v1/status", { signal: timeout });
+      connectionFailureCount = 0;
       showView(getHealth(status), createStatusView(status));
     } catch (error) {
+      connectionFailureCount = error.status === 0 ? connectionFailureCount + 1 : 0;
+      if (connectionFailureCount === MAX_CONNECTION_FAILURE_COUNT && !signal.aborted) discardSession();
       showView("error", [createNotice("error", timeout.aborted
         ? "The node is not responding, so its state is unknown. If this lasts, restart it and run “zircon open”."
         : error.message)]);

@@ -1,0 +1,88 @@
+package org.zinder.zircon.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.zinder.zircon.node.files.SmallFiles;
+import org.zinder.zircon.node.identity.PrivateFiles;
+
+/**
+ * Passes a sign-out to the user's other nodes, whose pages have other ports and so get no event in the browser. Each
+ * sign-out writes a new random id to a file that all of them poll.
+ */
+final class SharedSignOut implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedSignOut.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    private final Runnable signOutListener;
+    private @Nullable Path file;
+    private Optional<String> lastId = Optional.empty();
+    private volatile boolean closed;
+
+    /** {@code signOutListener} runs after each sign-out at another node. */
+    SharedSignOut(Runnable signOutListener) {
+        this.signOutListener = signOutListener;
+    }
+
+    synchronized void watchFile(Path sharedFile) {
+        file = sharedFile;
+        lastId = readId(sharedFile);
+        // A home directory that blocks must not hold a carrier thread of the API's requests.
+        Thread.ofPlatform().daemon().name("zircon-sign-out").start(() -> pollFile(sharedFile));
+    }
+
+    /** Does nothing before {@link #watchFile}. */
+    synchronized void announceSignOut() {
+        if (file == null) {
+            return;
+        }
+        String id = TokenTable.generateToken();
+        try {
+            PrivateFiles.createDirectories(Objects.requireNonNull(file.getParent()));
+            PrivateFiles.replace(file, id.getBytes(UTF_8));
+            lastId = Optional.of(id);
+        } catch (IOException exception) {
+            LOG.warn("Cannot write {}, so this user's other nodes stay signed in: {}", file, exception.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void pollFile(Path sharedFile) {
+        try {
+            while (!closed) {
+                checkFile(sharedFile);
+                Thread.sleep(POLL_INTERVAL);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private synchronized void checkFile(Path sharedFile) {
+        Optional<String> id = readId(sharedFile);
+        if (id.isPresent() && !id.equals(lastId)) {
+            lastId = id;
+            signOutListener.run();
+        }
+    }
+
+    private static Optional<String> readId(Path sharedFile) {
+        try {
+            return SmallFiles.readIfPresent(sharedFile);
+        } catch (IOException exception) {
+            LOG.trace("Cannot read {}: {}", sharedFile, exception.toString());
+            return Optional.empty();
+        }
+    }
+}
