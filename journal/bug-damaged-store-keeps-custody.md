@@ -50,6 +50,12 @@ absent keys two minutes later. A listed corrupt key becomes an
 ordinary missing key after a restart, even if no replica was absent, or beyond 4,096 of them. If no intact copy returns, it then gets retry-later until a bulletin
 states the node count.
 
+**No fix exists for the rollback of file systems.** An acknowledgement makes only the 12 holders write. Let all nodes crash right after it, some holders
+roll back to just before it, and the other holders stay away. Every running node then has the disk that it would have if the chunk had never been inserted and the same nodes
+were lost. In that history the key is absent, and must get not-found if the lost nodes are within a fifth. A stricter vote only trades one failure for the other:
+it would refuse absent keys after [an ordinary outage](bug-arcs-without-majority.md), and more rolled-back holders would still deny. Further witnesses
+of each insert would raise the number of disks that must roll back, as further copies would.
+
 **Limits.**
 
 - The rollback of a file system, or a restore that overwrites each file in place, keeps both the watermark and the store id. The node's disk is then

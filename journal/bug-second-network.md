@@ -8,10 +8,11 @@
 
 **Fix.** A node that has a bulletin, or has heard of a roster, founds no network. New seeds get the bulletin that names them.
 
-**Open.** Invites from before any bulletin say nothing about the network's age. Their nodes have the same inputs as the first nodes of
-a new network, which must start without a further step, so no rule can tell the two apart. Requiring a signed statement that the network is
-founded would close this, and would break the documented start.
+**No fix exists for invites from before any bulletin**, as long as 16 nodes from consecutive invites form a network without a further step.
+Take one authority, the same commands, and the same 16 empty nodes that reach only each other. In one history no other invite was ever used, and they must found.
+In another, other invites have run a network elsewhere, and they must not. The authority is offline and the nodes get the same bytes in both, so they act alike.
+Only a further statement by the operator separates the two, and any bulletin is one.
 
-**Cost.** A bulletin that is signed before the first 16 nodes have run needs `--node-count 16`.
+**Cost.** A bulletin that is signed before the first 16 nodes have run needs `--node-count 16`, and [an announcement](bug-invites-carry-node-count.md).
 
 **Test.** `DenialEvidenceTest.newNodesWithABulletinFoundNoSecondNetwork`. `newNodesWithoutABulletinFoundNoSecondNetwork` is expected to fail.

@@ -13,4 +13,5 @@ A coordinator that meets a silent node polls its roster before it denies.
 **Cost.** One more round trip for such a denial or insert.
 
 **Test.** `DenialEvidenceTest.sideThatLosesNodesSlowlyAndSideThatGainsThemAreNeverBothAuthoritative`, and `RandomFaultTest`, which fetches
-from the first second of each partition. The even split and the failing survivor depend on chance, and have no directed test.
+from the first second of each partition. `SizeTestErrorTest` causes the two chance errors with saved peaks, and fails if the size test alone decides.
+`DenialEvidenceTest.nodesThatJoinInTheFirstSecondsOfAPartitionAcknowledgeNothing` fails without the poll.

@@ -190,6 +190,22 @@ class StoreEvidenceTest {
         }
     }
 
+    @Test
+    void restartDoesNotEndTheWaitAfterAnUpgrade() {
+        try (Archive archive = new Archive(1, 100, SimulatedNetwork::useSingleShard)) {
+            SimulatedNode node = archive.network.getNodes().getLast();
+            node.stop();
+            DenialEvidenceTest.startWithoutEvidence(node);
+            archive.network.runFor(Duration.ofSeconds(15));
+            node.restart();
+            archive.network.runFor(Duration.ofSeconds(25));
+            assertThat(node.getProtocolNode().getStatus().ready()).isFalse();
+
+            archive.network.runFor(SETTLE_TIME);
+            assertThat(node.getProtocolNode().getStatus().ready()).isTrue();
+        }
+    }
+
     /** The copies are far from their key, as if the nodes in between had been full until the upgrade. */
     @Test
     void upgradeCausesNoDenialOfChunksOnDistantHolders() {
