@@ -19,8 +19,13 @@ leaves, since repair and eviction also count 12 claims. It amounts to a replica 
 **How it shows.** 24 nodes stored 15 GB each, and 15% of them were replaced each hour. 27 of 300 keys were short for all of two hours,
 and none had fewer than 8 copies at the end.
 
-**Cause.** Probably the upload limit of 500 kB/s: the 18 remaining first nodes each averaged 360 to 460 kB/s of repair. Keys with the
+**Cause.** The upload limit of 500 kB/s: the 18 remaining first nodes each averaged 360 to 460 kB/s of repair. Keys with the
 fewest copies go first, so the last copies wait. [Another order](unequal-quotas.md) did not help, and a higher limit would break the
 promise that repair takes a fifth of an uplink.
+
+The 8 departures remove about 120 GB in 2 hours, and 24 nodes may upload 86 GB in that time. So some keys end short under any order, and one that
+completes the old shortages first takes copies from the keys that have the fewest.
+
+**Tried.** With 60% of the uplink the test passes. That was dropped, since it breaks the promise above.
 
 **Test.** `RepairTest.noKeyStaysShortForTwoHoursOfChurn` is expected to fail.

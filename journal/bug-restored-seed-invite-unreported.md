@@ -20,7 +20,7 @@
 `revoke` refuses it. A backup of an earlier release has no record. There the bulletin overrides an invite that was minted for the seed, but not a copied one.
 
 **Limits.** The file still takes precedence if the backup was taken between a copy and the next command, or only that file was restored: both leave the
-same bytes as a deliberate copy. It also does while the authority has diverging bulletins.
+same bytes as a deliberate copy. It also does while diverging bulletins leave open which seeds are the latest.
 
 **Tests.** `restoredSeedFileDoesNotOverrideTheBulletin` used to restore the one file, and now restores the directory. Its former steps are those of
 `seedsEarlierInviteOverridesTheBulletinIfItIsCopiedBack`.

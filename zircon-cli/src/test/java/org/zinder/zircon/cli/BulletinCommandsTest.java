@@ -114,6 +114,8 @@ class BulletinCommandsTest {
         try (var _ = ZirconNode.start(config)) {
             runCommand("announce", older, "--data-dir", dataDirectory).assertFailure(2, "does not follow");
             Files.copy(older, authority.resolve(Authority.BULLETIN_FILE_NAME), StandardCopyOption.REPLACE_EXISTING);
+            Files.copy(
+                    older, authority.resolve(Authority.SIGNED_BULLETIN_FILE_NAME), StandardCopyOption.REPLACE_EXISTING);
             for (int sequence = 2; sequence <= 4; sequence++) {
                 runSuccessfully("network", "bulletin", authority, "-o", bulletin);
                 runCommand("announce", bulletin, "--data-dir", dataDirectory).assertFailure(2, "does not follow");

@@ -25,6 +25,10 @@ import org.zinder.zircon.node.files.SmallFiles;
 public final class Authority {
     public static final String KEY_FILE_NAME = "authority.key";
     public static final String BULLETIN_FILE_NAME = "bulletin";
+
+    /** A copy of the last bulletin that this directory signed, since the operator overwrites the other with a node's. */
+    public static final String SIGNED_BULLETIN_FILE_NAME = "signed-bulletin";
+
     public static final int MAX_INVITES_PER_CALL = 100_000;
 
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -75,11 +79,14 @@ public final class Authority {
                         SigningKey.read(buffer),
                         new AuthorityDirectory(directory),
                         BulletinSet.EMPTY));
-        Path bulletinFile = directory.resolve(BULLETIN_FILE_NAME);
-        return !SmallFiles.isPresent(bulletinFile)
-                ? initial
-                : initial.withBulletins(Armor.BULLETIN.read(
-                        bulletinFile, buffer -> initial.network.verifyBulletins(BulletinFile.readPayload(buffer))));
+        BulletinSet merged = BulletinSet.EMPTY;
+        for (Path file : List.of(directory.resolve(BULLETIN_FILE_NAME), directory.resolve(SIGNED_BULLETIN_FILE_NAME))) {
+            if (SmallFiles.isPresent(file)) {
+                merged = merged.mergeWith(Armor.BULLETIN.read(
+                        file, buffer -> initial.network.verifyBulletins(BulletinFile.readPayload(buffer))));
+            }
+        }
+        return initial.withBulletins(merged);
     }
 
     /** Like {@link #mintInvites} for one invite. */
@@ -168,8 +175,8 @@ public final class Authority {
                 || (replacementCount > 1 && getBulletin().stampKeySalt() == 0);
     }
 
-    boolean hasDivergingBulletins() {
-        return bulletins.hasConflict();
+    boolean hasDivergingSeeds() {
+        return bulletins.hasDivergingSeeds();
     }
 
     boolean hasAmbiguousSeeds() {

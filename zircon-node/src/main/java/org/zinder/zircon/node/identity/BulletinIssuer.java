@@ -130,6 +130,7 @@ public final class BulletinIssuer {
         }
         List<String> unreported = addUnreportedChanges(changeNames);
         BulletinFile.write(directory.resolve(Authority.BULLETIN_FILE_NAME), signed.encoded());
+        BulletinFile.write(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME), signed.encoded());
 
         boolean hasNewStampKey = unreported.contains(stampKeyName);
         List<Path> publisherFiles = new ArrayList<>();

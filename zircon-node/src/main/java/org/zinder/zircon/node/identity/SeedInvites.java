@@ -155,7 +155,7 @@ public final class SeedInvites {
     private boolean hasOutdatedFile(Seed seed) throws IOException {
         Path file = getFile(seed.address());
         // Diverging bulletins do not tell which of their invites is the later one.
-        if (seed.identity() == null || authority.hasDivergingBulletins() || !SmallFiles.isPresent(file)) {
+        if (seed.identity() == null || authority.hasDivergingSeeds() || !SmallFiles.isPresent(file)) {
             return false;
         }
         Seed.Identity fromFile = readIdentity(file);

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.membership.BulletinSet;
 import org.zinder.zircon.core.membership.SignedBulletin;
@@ -56,9 +58,9 @@ class AuthorityRecoveryTest {
     void restoredAuthorityNeverSupersedesALostChange() throws IOException {
         SignedBulletin backup = issueBulletin(NO_CHANGES).bulletin();
         for (Changes lost : List.of(NEW_STAMP_KEY, ONLY_NEW_SEED, new Changes(List.of(), false, List.of(), 500))) {
-            BulletinFile.write(bulletinFile, backup.encoded());
+            restoreBulletin(backup);
             BulletinSet announced = BulletinSet.of(issueBulletin(lost).bulletin());
-            BulletinFile.write(bulletinFile, backup.encoded());
+            restoreBulletin(backup);
             issueBulletin(NEW_STAMP_KEY);
 
             assertThat(announced
@@ -69,6 +71,27 @@ class AuthorityRecoveryTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesBulletinUndoesNoUnannouncedRevocation(boolean nodeHasALostChange) throws IOException {
+        Path leaked = createPublisher();
+        SignedBulletin backup = issueBulletin(NO_CHANGES).bulletin();
+        SignedBulletin ofNode =
+                nodeHasALostChange ? issueBulletin(ONLY_NEW_SEED).bulletin() : backup;
+        restoreBulletin(backup);
+        revokeInvites(List.of(leaked));
+        BulletinFile.write(bulletinFile, ofNode.encoded());
+
+        SignedBulletin next = issueBulletin(NO_CHANGES).bulletin();
+
+        assertThat(next.content().isRevoked(Invite.read(leaked).getMember().id()))
+                .isTrue();
+        assertThat(Authority.load(directory).hasCurrentStampKey(Invite.read(leaked)))
+                .isFalse();
+        assertThat(BulletinSet.of(ofNode).mergeWith(BulletinSet.of(next)).listBulletins())
+                .containsExactly(next);
+    }
+
     @Test
     void nextBulletinMergesTheDivergingOnesOfANode() throws IOException {
         Path publisher = createPublisher();
@@ -76,7 +99,7 @@ class AuthorityRecoveryTest {
         issueBulletin(ONLY_NEW_SEED);
         SignedBulletin lost = issueBulletin(NEW_STAMP_KEY).bulletin();
         Files.delete(seedInvites.getFile(NEW_SEED));
-        BulletinFile.write(bulletinFile, backup.encoded());
+        restoreBulletin(backup);
         Path leaked = createPublisher();
         BulletinSet ofNode =
                 BulletinSet.of(revokeInvites(List.of(leaked)).bulletin()).mergeWith(BulletinSet.of(lost));
@@ -266,10 +289,16 @@ class AuthorityRecoveryTest {
                 .isTrue();
     }
 
+    private void restoreBulletin(SignedBulletin backup) throws IOException {
+        BulletinFile.write(bulletinFile, backup.encoded());
+        BulletinFile.write(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME), backup.encoded());
+    }
+
     /** Gives the authority two diverging first bulletins. */
     private void createConflict(Changes lost, Changes restored) throws IOException {
         BulletinSet announced = BulletinSet.of(issueBulletin(lost).bulletin());
         Files.delete(bulletinFile);
+        Files.delete(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME));
         BulletinSet ofNode =
                 announced.mergeWith(BulletinSet.of(issueBulletin(restored).bulletin()));
         BulletinFile.write(bulletinFile, Objects.requireNonNull(ofNode.encode()));
