@@ -39,6 +39,16 @@ each exit. So would a list of excluded members.
 **Tests.** `EntryColorTest`, and "unreachable volunteers at their first start" in `audit readers`. On 18 processes, three volunteers of different
 colors behind an nftables NAT sent datagrams to one color only, which served none of their chunks.
 
+All nodes of a simulated network started at once, with six random seeds for each row. Four unreachable volunteers joined each later.
+
+| Profile, nodes, seeds | Volunteers that contacted two colors, before | After | Seconds until the network was ready, before | After |
+|---|---|---|---|---|
+| `reference`, 16, 1 | 18 of 24 | 0 | 4 | 10 to 11 |
+| `reference`, 18, 2 | 18 | 0 | 3 to 4 | 8 to 12 |
+| `mixed`, 24, 1 | 18 | 0 | 24 to 35 | 27 to 43 |
+| `mixed`, 24, 2 | 18 | 0 | 22 to 30 | 23 to 43 |
+| `mixed`, 60, 2 | 18 | 0 | 27 to 37 | 26 to 35 |
+
 **Cost.** One more lookup for each test. Guards of earlier releases refuse its stems. While all of four or more seeds of that color are down, a new volunteer needs `--seed`.
 
 **Open.** [A volunteer that cannot be tested within one color](address-exposure-limits.md#3-an-unreachable-volunteer-that-has-contacted-other-colors)

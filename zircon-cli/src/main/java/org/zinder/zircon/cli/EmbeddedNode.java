@@ -67,7 +67,7 @@ final class EmbeddedNode {
                         ExitCode.RETRY_LATER,
                         "retry later: could not join the invite's network within " + JOIN_TIMEOUT.toSeconds()
                                 + " s. If the seeds have moved, get a new invite or add --seed HOST:PORT."
-                                + " To try the seeds of another color: " + StatusReport.COLOR_RESET_ADVICE
+                                + " If no seed has your saved color any more: " + StatusReport.COLOR_RESET_ADVICE
                                 + " At this address, the former seeds could see what you read");
             }
             Thread.sleep(POLL_INTERVAL);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.zinder.zircon.node.transfer.Transfers.assertFailure;
 import static org.zinder.zircon.node.transfer.Transfers.createContent;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.collection.CollectionEntry;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
@@ -248,6 +250,25 @@ class EditionAccuracyTest extends ClientFixture {
 
         assertThat(network.getInsertedKeys()).hasSizeLessThan(insertCount + 25);
         assertThat(state).isEmptyDirectory();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a repeated command finds its state by the source's path",
+            withExceptions = AssertionError.class)
+    void stateOfAnInterruptedUploadDoesNotConfirmTheSourcePath() throws IOException {
+        LocalSource source = new LocalSource(
+                Files.write(input.resolve("a.bin"), createContent(100_000)).getParent(), null);
+        CollectionPublisher interrupted = new CollectionPublisher(client, state, (completedBytes, totalBytes) -> {
+            if (completedBytes == totalBytes && Thread.currentThread().isVirtual()) {
+                throw new IllegalStateException("interrupted");
+            }
+        });
+        var _ = catchThrowable(() -> interrupted.publishEdition(null, CollectionUpdate.replaceWith(source)));
+        String guess = LocalFiles.computeHashName(
+                client.getEndpoint().token(), source.getRoot().toString());
+
+        assertThat(state).isDirectoryNotContaining(file -> file.toString().contains(guess));
     }
 
     @Test

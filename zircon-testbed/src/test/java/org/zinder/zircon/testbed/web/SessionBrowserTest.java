@@ -1,5 +1,6 @@
 package org.zinder.zircon.testbed.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -54,6 +55,23 @@ class SessionBrowserTest extends BrowserTestBase {
         }
         browser.getDriver().navigate().back();
         assertThat(browser.waitForElement("#link").getDomProperty("value")).isEmpty();
+    }
+
+    /** A browser saves form state and the scroll anchor's id in its profile. */
+    @Test
+    void documentsDisableScrollAnchoringAndTheSearchFieldDisablesFormState() throws IOException {
+        openFile(
+                "a.html",
+                "<style>html, body { overflow-anchor: auto !important; }</style><p id=a>text".getBytes(UTF_8));
+        browser.waitForFrameText("text");
+        assertThat(browser.evaluateScript(
+                        "getComputedStyle(document.querySelector('iframe').contentDocument.body).overflowAnchor"))
+                .isEqualTo("none");
+
+        assertThat(
+                        browser.evaluateScript(
+                                "import('/assets/controls.js').then(({ SearchBar }) => new SearchBar(() => {}).input.autocomplete)"))
+                .isEqualTo("off");
     }
 
     @Test

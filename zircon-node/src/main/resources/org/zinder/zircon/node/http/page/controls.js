@@ -24,7 +24,8 @@ export function createZoomButtons(changeZoom) {
 
 export class SearchBar {
   input = createElement("input", {
-    type: "search", placeholder: "Search", ariaLabel: "Search this document", spellcheck: false, dir: "auto",
+    type: "search", placeholder: "Search", ariaLabel: "Search this document",
+    autocomplete: "off", spellcheck: false, dir: "auto",
   });
   #result = createElement("output", { className: "muted" });
   #previousQuery = "";
