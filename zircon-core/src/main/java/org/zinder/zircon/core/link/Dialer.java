@@ -147,7 +147,7 @@ public final class Dialer {
 
     /** Only {@code addressee} answers, but the caller must check the peer: a modified node can answer any dial. */
     public void dial(InetSocketAddress address, Addressee addressee, Consumer<@Nullable Peer> callback) {
-        if (!budget.tryAcquire()) {
+        if (peers.hasColorConflict() || !budget.tryAcquire()) {
             refuseDial(callback);
             return;
         }

@@ -228,6 +228,19 @@ class ConfinementTest {
         restartAndJoin(reader);
     }
 
+    /** She may have changed her address, as the error advises. */
+    @Test
+    void readerWithAColorConflictDialsNoSavedGuard() {
+        SimulatedNode reader = createReader();
+        restartAndJoin(reader);
+
+        reader.restart();
+        reader.getProtocolNode().setSharedColorConflict(true);
+        network.runFor(JOIN_TIME);
+
+        assertThat(Networks.getStatus(reader).counters()).containsEntry("dials", 0L);
+    }
+
     @Test
     void seedThatForwardsTheDialToAnotherColorDoesNotChangeTheColor() {
         SimulatedNode reader = createReader();
