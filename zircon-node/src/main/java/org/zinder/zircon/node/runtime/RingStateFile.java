@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.node.config.ConfigException;
 import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.files.SmallFiles;
@@ -30,7 +31,13 @@ final class RingStateFile implements FileStateStore.StateWriter {
         this.reserve = new StateReserve(layout.getStateReserveFile());
         boolean isPresent = SmallFiles.isPresent(file);
         byte[] contents = reserve.readContents(isPresent ? readBase() : new byte[0]);
-        this.savedState = isPresent ? FileStateStore.decodeState(file, contents) : null;
+        try {
+            this.savedState = isPresent ? FileStateStore.decodeState(file, contents) : null;
+        } catch (ConfigException damage) {
+            // The error advises restoring a backup, whose custody is outdated.
+            createMarker(layout, damage);
+            throw damage;
+        }
     }
 
     @Nullable
@@ -51,9 +58,7 @@ final class RingStateFile implements FileStateStore.StateWriter {
             if (savedState != null
                     && !savedState.evidence().custody().arcs().isEmpty()
                     && !savedState.evidence().equals(state.evidence())) {
-                // An empty file needs no data block.
-                PrivateFiles.openForWriting(layout.getStaleStateMarker()).close();
-                PrivateFiles.syncDirectory(layout.path());
+                createMarker(layout, exception);
             }
             throw exception;
         }
@@ -79,6 +84,16 @@ final class RingStateFile implements FileStateStore.StateWriter {
             reserve.resetSlots(contents.length);
         } catch (IOException exception) {
             LOG.debug("Cannot allocate {} yet: {}", layout.getStateReserveFile(), exception.toString());
+        }
+    }
+
+    /** An empty file needs no data block. A failure is added to {@code cause}. */
+    private static void createMarker(DataDirectory layout, Exception cause) {
+        try {
+            PrivateFiles.openForWriting(layout.getStaleStateMarker()).close();
+            PrivateFiles.syncDirectory(layout.path());
+        } catch (IOException exception) {
+            cause.addSuppressed(exception);
         }
     }
 

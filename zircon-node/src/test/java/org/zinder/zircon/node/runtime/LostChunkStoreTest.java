@@ -2,6 +2,7 @@ package org.zinder.zircon.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinder.zircon.node.runtime.FullFileSystemTest.openStore;
 
 import java.io.IOException;
@@ -180,6 +181,17 @@ class LostChunkStoreTest {
 
         saveCustody();
         assertThat(loadEvidenceAtStart()).isEqualTo(EVIDENCE);
+    }
+
+    @Test
+    void backupThatReplacesADamagedStateGivesNoCustody() throws IOException {
+        byte[] backup = Files.readAllBytes(layout.getStateFile());
+        Files.writeString(layout.getStateFile(), "{");
+        assertThatThrownBy(this::loadEvidenceAtStart).hasMessageContaining("restore it from a backup");
+
+        Files.write(layout.getStateFile(), backup);
+
+        assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
     }
 
     /** The renames have the effect of an unmount and a mount. A read-only or frozen disk also takes no marker. */
