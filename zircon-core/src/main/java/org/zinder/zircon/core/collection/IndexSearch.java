@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,9 +35,6 @@ final class IndexSearch {
     private static final int MIN_DOCUMENT_BATCH_SIZE = 8;
     private static final int MAX_DOCUMENT_BATCH_SIZE = 48;
 
-    /** With more candidates for only a part of the query, their batches can take more round trips than a scan. */
-    private static final int MAX_PARTIAL_CANDIDATE_COUNT = 500;
-
     private final CollectionRoot root;
     private final PageSource source;
     private final SearchQuery query;
@@ -54,10 +50,8 @@ final class IndexSearch {
     }
 
     void reportMatches(Consumer<ListingItem> onMatch) throws IOException {
-        Optional<Cursor<Integer>> ids = query.isCoveredByIndex(root)
-                ? Optional.of(findCandidates(measureLists(query.listRequiredTerms())))
-                : findOlderCandidates();
-        if (ids.isEmpty()) {
+        if (!query.isCoveredByIndex(root)) {
+            // No list can narrow down the candidates: an older index may have a word only inside a longer term.
             root.documents()
                     .scanRows(source, KeyRange.ALL, SearchRows.SCAN_READ_AHEAD_COUNT)
                     .map(SearchRows::decodeDocument)
@@ -66,7 +60,8 @@ final class IndexSearch {
                     .forEach(onMatch);
             return;
         }
-        Cursor<KeyRange> candidates = ids.get().map(id -> KeyRange.ofKey(SearchRows.encodeDocumentKey(id)));
+        Cursor<KeyRange> candidates =
+                findCandidates(measureLists()).map(id -> KeyRange.ofKey(SearchRows.encodeDocumentKey(id)));
         for (int matchCount = 0; matchCount < limit; ) {
             List<KeyRange> batch = candidates.readUpTo(
                     Math.clamp(limit - matchCount, MIN_DOCUMENT_BATCH_SIZE, MAX_DOCUMENT_BATCH_SIZE));
@@ -85,23 +80,9 @@ final class IndexSearch {
         }
     }
 
-    /** Empty if an index of term version 0 cannot narrow down the candidates. */
-    private Optional<Cursor<Integer>> findOlderCandidates() throws IOException {
-        Set<SearchQuery.Term> terms = new LinkedHashSet<>(query.listRequiredTerms());
-        boolean hasUnsupportedTerm = terms.removeIf(term -> !OlderPostings.supportsTerm(term));
-        if (terms.isEmpty()) {
-            return Optional.empty();
-        }
-        Cursor<Integer> ids = findCandidates(measureLists(terms));
-        if (!hasUnsupportedTerm) {
-            return Optional.of(ids);
-        }
-        List<Integer> firstIds = ids.readUpTo(MAX_PARTIAL_CANDIDATE_COUNT + 1);
-        return firstIds.size() > MAX_PARTIAL_CANDIDATE_COUNT ? Optional.empty() : Optional.of(Cursor.of(firstIds));
-    }
-
     /** The usable lists from the shortest on. Among equal leaf counts, a longer term is likely to be rarer. */
-    private List<PostingList> measureLists(Set<SearchQuery.Term> terms) throws IOException {
+    private List<PostingList> measureLists() throws IOException {
+        Set<SearchQuery.Term> terms = query.listRequiredTerms();
         terms.forEach(term -> root.postings().prefetchReferences(source, term.getPostingRange(), 2));
         List<PostingList> lists = new ArrayList<>();
         for (SearchQuery.Term term : terms) {
@@ -138,7 +119,7 @@ final class IndexSearch {
             if (firstIds.size() <= maxCandidateCount) {
                 return Cursor.of(firstIds);
             }
-            ids = SortedIds.intersectIds(
+            ids = intersectIds(
                     Cursor.of(firstIds).concat(ids), readIds(lists.get(index).term()));
         }
         return ids;
@@ -164,9 +145,6 @@ final class IndexSearch {
     }
 
     private Cursor<Integer> readIds(SearchQuery.Term term) throws IOException {
-        if (!query.isCoveredByIndex(root)) {
-            return new OlderPostings(root.postings(), source, READ_AHEAD_COUNT).readIds(term.text());
-        }
         Cursor<Integer> ids = root.postings()
                 .scanRows(source, term.getPostingRange(), term.isPrefix() ? MAX_PREFIX_LEAF_COUNT : READ_AHEAD_COUNT)
                 .map(SearchRows::decodeDocumentId);
@@ -177,5 +155,22 @@ final class IndexSearch {
         IntStream.Builder builder = IntStream.builder();
         ids.forEach(builder::add);
         return builder.build().sorted().distinct().toArray();
+    }
+
+    private static Cursor<Integer> intersectIds(Cursor<Integer> leftIds, Cursor<Integer> rightIds) {
+        return () -> {
+            Integer left = leftIds.readNext();
+            Integer right = left == null ? null : rightIds.readNext();
+            while (left != null && right != null) {
+                if (left < right) {
+                    left = leftIds.readNext();
+                } else if (right < left) {
+                    right = rightIds.readNext();
+                } else {
+                    return left;
+                }
+            }
+            return null;
+        };
     }
 }

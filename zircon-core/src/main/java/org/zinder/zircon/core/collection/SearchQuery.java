@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.zinder.zircon.core.table.KeyRange;
@@ -29,6 +30,7 @@ public final class SearchQuery {
     private final String directoryPrefix;
     private final Set<Term> terms = new LinkedHashSet<>();
     private final List<String> unspacedPrefixes = new ArrayList<>();
+    private final Predicate<String> prefilter;
 
     record Term(String text, boolean isPrefix) {
         KeyRange getPostingRange() {
@@ -60,6 +62,10 @@ public final class SearchQuery {
         if (terms.isEmpty()) {
             throw new IllegalArgumentException("a search needs at least one word with a letter or a digit");
         }
+        prefilter = terms.stream()
+                .map(term -> analyzer.createPrefilter(term.text()))
+                .reduce(Predicate::and)
+                .orElseThrow();
     }
 
     private void addUnspacedPrefix(List<String> parts) {
@@ -78,7 +84,7 @@ public final class SearchQuery {
     }
 
     public boolean matchesItem(ListingItem item) {
-        if (item.isDirectory() || !item.path().startsWith(directoryPrefix)) {
+        if (item.isDirectory() || !item.path().startsWith(directoryPrefix) || !prefilter.test(item.getSearchText())) {
             return false;
         }
         Set<String> itemTerms = analyzer.extractIndexTerms(item.getSearchText());

@@ -2,6 +2,7 @@ package org.zinder.zircon.core.collection;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Splits text into folded terms. A term is not empty, and has no zero byte and at most 1,024 bytes. */
 public interface TermAnalyzer {
@@ -10,6 +11,11 @@ public interface TermAnalyzer {
 
     /** The terms that a document must have to match this text, in their order. */
     List<String> extractQueryTerms(String text);
+
+    /** A cheap test that every text passes whose index terms include one that starts with {@code queryTerm}. */
+    default Predicate<String> createPrefilter(String queryTerm) {
+        return _ -> true;
+    }
 
     /**
      * Rises whenever {@link #extractIndexTerms} gains terms. Every version has the same {@link #extractQueryTerms}, and

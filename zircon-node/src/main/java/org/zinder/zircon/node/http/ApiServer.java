@@ -36,6 +36,12 @@ public final class ApiServer implements AutoCloseable {
     /** Each holds decoded pages of up to six posting lists. */
     private static final int MAX_SEARCH_COUNT = 8;
 
+    /** The pages that this many scans of one edition have requested ahead fit in its cache. */
+    private static final int MAX_SCANNING_SEARCH_COUNT = 6;
+
+    /** A scan of millions of documents takes minutes. */
+    private static final Duration SCANNING_SEARCH_PERMIT_TIMEOUT = Duration.ofMinutes(10);
+
     private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(10);
 
     private final HttpListener listener;
@@ -120,17 +126,17 @@ public final class ApiServer implements AutoCloseable {
         router.addPrefixRoute(GET, "/v1/names/", Access.READ, guard.wrapPrefixHandler(names::resolveName));
         router.addRoute(POST, "/v1/editions", Access.FULL, guard.wrapHandler(names::publishEdition));
 
-        var collections = new CollectionEndpoints(service);
+        var collections = new CollectionEndpoints(
+                service,
+                searchLimit,
+                new RequestLimit(
+                        MAX_SCANNING_SEARCH_COUNT, "searches of editions of 0.2.0", SCANNING_SEARCH_PERMIT_TIMEOUT));
         router.addPrefixRoute(
                 GET,
                 "/v1/listings/",
                 Access.READ,
                 guard.wrapPrefixHandler(scanLimit.wrapPrefixHandler(collections::listChildren)));
-        router.addPrefixRoute(
-                GET,
-                "/v1/searches/",
-                Access.READ,
-                guard.wrapPrefixHandler(searchLimit.wrapPrefixHandler(collections::searchFiles)));
+        router.addPrefixRoute(GET, "/v1/searches/", Access.READ, guard.wrapPrefixHandler(collections::searchFiles));
         router.addPrefixRoute(
                 GET,
                 "/v1/entries/",

@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Objects;
@@ -25,9 +26,14 @@ import org.zinder.zircon.node.transfer.SpeculativeRead;
 /** Lists and searches directories of either version, and gives a publisher what it needs to build on one. */
 final class CollectionEndpoints {
     private final FileService files;
+    private final RequestLimit searchLimit;
+    private final RequestLimit scanningSearchLimit;
 
-    CollectionEndpoints(FileService files) {
+    /** A search of an edition with an incomplete index is slow, so it moves from {@code searchLimit} to {@code scanningSearchLimit}. */
+    CollectionEndpoints(FileService files, RequestLimit searchLimit, RequestLimit scanningSearchLimit) {
         this.files = files;
+        this.searchLimit = searchLimit;
+        this.scanningSearchLimit = scanningSearchLimit;
     }
 
     /** {@code GET /v1/listings/{id}[/path]}. */
@@ -48,29 +54,54 @@ final class CollectionEndpoints {
     }
 
     /** {@code GET /v1/searches/{id}[/path]?q=WORDS&limit=COUNT}. */
-    void searchFiles(Exchange exchange, String idAndPath) throws IOException {
+    void searchFiles(Exchange exchange, String idAndPath) throws IOException, InterruptedException {
         LinkTarget target = Resource.parseTarget(idAndPath);
         String words = Objects.requireNonNullElse(exchange.getTarget().getParameter("q"), "");
         int limit = parseLimit(exchange.getTarget().getParameter("limit"));
         // The first search loads the analyzer's classes and data, which then overlaps the fetch of the root.
         FutureTask<SearchQuery> query = new FutureTask<>(
                 () -> new SearchQuery(words, EntryPaths.toPrefix(target.path()), FoldingAnalyzer.INSTANCE));
-        Thread.ofPlatform().daemon().start(query);
-        try (var _ = new SpeculativeRead(
-                        files,
-                        target.link(),
-                        edition -> edition.searchFiles(
-                                Blocking.await(query::get),
-                                Math.min(limit, SearchQuery.DEFAULT_MATCH_LIMIT),
-                                _ -> {}));
-                Publication publication = files.open(target.link())) {
-            JsonLines lines = new JsonLines(exchange);
-            publication.searchFiles(Blocking.await(query::get), limit, item -> {
-                lines.writeLine(ListingLine.ofItem(item));
-                lines.flush();
-            });
-            lines.flush();
+        FileLink scannedLink;
+        try (Closeable _ = searchLimit.acquirePermit()) {
+            Thread.ofPlatform().daemon().start(query);
+            try (var _ = new SpeculativeRead(files, target.link(), edition -> {
+                        if (!hasIncompleteIndex(edition)) {
+                            edition.searchFiles(
+                                    Blocking.await(query::get),
+                                    Math.min(limit, SearchQuery.DEFAULT_MATCH_LIMIT),
+                                    _ -> {});
+                        }
+                    });
+                    Publication publication = files.open(target.link())) {
+                SearchQuery parsedQuery = Blocking.await(query::get);
+                if (!hasIncompleteIndex(publication)) {
+                    sendMatches(exchange, publication, parsedQuery, limit);
+                    return;
+                }
+                scannedLink = publication.getLink();
+            }
         }
+        try (Closeable _ = scanningSearchLimit.acquirePermit();
+                Publication publication = files.open(scannedLink)) {
+            sendMatches(exchange, publication, Blocking.await(query::get), limit);
+        }
+    }
+
+    private static boolean hasIncompleteIndex(Publication publication) throws IOException {
+        return publication
+                .findCollectionRoot()
+                .filter(root -> !root.hasAllTerms(FoldingAnalyzer.INSTANCE))
+                .isPresent();
+    }
+
+    private static void sendMatches(Exchange exchange, Publication publication, SearchQuery query, int limit)
+            throws IOException {
+        JsonLines lines = new JsonLines(exchange);
+        publication.searchFiles(query, limit, item -> {
+            lines.writeLine(ListingLine.ofItem(item));
+            lines.flush();
+        });
+        lines.flush();
     }
 
     /** {@code GET /v1/roots/{id}}. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -153,6 +154,11 @@ public final class FoldingAnalyzer implements TermAnalyzer {
     @Override
     public List<String> extractQueryTerms(String text) {
         return extractTerms(queryAnalyzer, JOINERS.matcher(text).replaceAll(""));
+    }
+
+    @Override
+    public Predicate<String> createPrefilter(String queryTerm) {
+        return new SubstringPrefilter(queryTerm);
     }
 
     @Override

@@ -65,9 +65,6 @@ class OlderIndexTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "0.2.0 indexed the word inside a longer term, or in three parts",
-            withExceptions = AssertionError.class)
     void joinedWordIsFoundInTheOlderEdition() throws IOException {
         String[] paths = {"Rocknroll№12.pdf", "Rocknroll².pdf", "Rock’n’roll’s history.pdf"};
 
@@ -76,6 +73,9 @@ class OlderIndexTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "only a scan finds every match in an edition of 0.2.0",
+            withExceptions = AssertionError.class)
     void rareWordIsFoundWithoutAScanOfTheDocuments() throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         String[] paths = IntStream.range(0, 8000)
