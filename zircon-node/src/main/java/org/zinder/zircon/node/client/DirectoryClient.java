@@ -12,6 +12,7 @@ import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.node.transfer.ListingLine;
+import org.zinder.zircon.node.transfer.UrlPaths;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,20 +36,20 @@ public final class DirectoryClient {
 
     /** Reports the files and subdirectories directly in {@code target}, or the file that it names, in path order. */
     public void listChildren(LinkTarget target, Consumer<ListingItem> onItem) throws IOException {
-        receiveLines("/v1/listings/" + ZirconClient.encodeTarget(target), line -> onItem.accept(line.toItem()));
+        receiveLines("/v1/listings/" + UrlPaths.encodeTarget(target), line -> onItem.accept(line.toItem()));
     }
 
     /** Reports the files and empty directories at any depth below {@code target}, or the file that it names. */
     public void listEntries(LinkTarget target, Consumer<CollectionEntry> onEntry) throws IOException {
-        receiveLines("/v1/entries/" + ZirconClient.encodeTarget(target), line -> onEntry.accept(line.toEntry()));
+        receiveLines("/v1/entries/" + UrlPaths.encodeTarget(target), line -> onEntry.accept(line.toEntry()));
     }
 
     /** Reports up to {@code limit} files below {@code target} whose path or description contains all {@code words}. */
     public void searchFiles(LinkTarget target, String words, int limit, Consumer<ListingItem> onMatch)
             throws IOException {
         receiveLines(
-                "/v1/searches/" + ZirconClient.encodeTarget(target) + "?limit=" + limit + "&q="
-                        + ZirconClient.encodeComponent(words),
+                "/v1/searches/" + UrlPaths.encodeTarget(target) + "?limit=" + limit + "&q="
+                        + UrlPaths.encodeComponent(words),
                 line -> onMatch.accept(line.toItem()));
     }
 

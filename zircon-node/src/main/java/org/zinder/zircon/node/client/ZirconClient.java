@@ -1,12 +1,13 @@
 package org.zinder.zircon.node.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.zinder.zircon.node.transfer.UrlPaths.encodeComponent;
+import static org.zinder.zircon.node.transfer.UrlPaths.encodeTarget;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -283,14 +284,5 @@ public final class ZirconClient {
 
     ApiRequest createGet(String pathAndQuery) throws IOException {
         return new ApiRequest(endpoint, "GET", pathAndQuery);
-    }
-
-    static String encodeTarget(LinkTarget target) {
-        String path = encodeComponent(target.path()).replace("%2F", "/");
-        return path.isEmpty() ? target.link().getId() : target.link().getId() + "/" + path;
-    }
-
-    static String encodeComponent(String text) {
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 }

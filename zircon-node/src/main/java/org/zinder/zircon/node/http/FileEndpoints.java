@@ -25,7 +25,6 @@ import org.zinder.zircon.node.transfer.Publication;
 final class FileEndpoints {
     private final FileService files;
     private final RequestLimit directoryLimit;
-    private final NameDownloads nameDownloads = new NameDownloads();
 
     record LinkResponse(String link) {}
 
@@ -74,7 +73,7 @@ final class FileEndpoints {
                 } else {
                     var response = new FileResponse(exchange, publication, resource, _ -> {});
                     if (target.link().isName()) {
-                        nameDownloads.sendResponse(exchange, target, response);
+                        NameDownloads.sendResponse(exchange, resource, response);
                     } else {
                         response.send();
                     }

@@ -63,16 +63,19 @@ final class FileResponse {
         };
     }
 
-    String getEntityTag() {
-        return entityTag;
+    /** For content that can change. Without a validator, the client may hold the start of other content. */
+    static void requireValidatorToResume(Exchange exchange) {
+        if (RangeSelection.selectsRemainder(exchange.getHeader(HttpHeaderNames.RANGE))
+                && exchange.getHeader(HttpHeaderNames.IF_MATCH) == null
+                && exchange.getHeader(HttpHeaderNames.IF_RANGE) == null) {
+            throw new Problem(
+                    HttpResponseStatus.PRECONDITION_REQUIRED,
+                    "the name may have another edition than when the download began; send its ETag as If-Match or"
+                            + " If-Range, use the edition's permanent link, or download it from the start");
+        }
     }
 
     void send() throws IOException {
-        send(() -> {});
-    }
-
-    /** Runs {@code beforeFirstByte} before the headers of a response whose body starts at offset 0. */
-    void send(Runnable beforeFirstByte) throws IOException {
         HttpHeaders headers = createHeaders();
         if (resource.directory()) {
             headers.set(
@@ -89,11 +92,11 @@ final class FileResponse {
             return;
         }
         switch (selectRange()) {
-            case RangeSelection.Whole _ -> sendRange(HttpResponseStatus.OK, headers, 0, sizeBytes, beforeFirstByte);
+            case RangeSelection.Whole _ -> sendRange(HttpResponseStatus.OK, headers, 0, sizeBytes);
             case RangeSelection.Part(long offset, long lengthBytes) -> {
                 String range = "bytes " + offset + "-" + (offset + lengthBytes - 1) + "/" + sizeBytes;
                 headers.set(HttpHeaderNames.CONTENT_RANGE, range);
-                sendRange(HttpResponseStatus.PARTIAL_CONTENT, headers, offset, lengthBytes, beforeFirstByte);
+                sendRange(HttpResponseStatus.PARTIAL_CONTENT, headers, offset, lengthBytes);
             }
             case RangeSelection.Unsatisfiable _ -> {
                 exchange.setHeader(HttpHeaderNames.CONTENT_RANGE, "bytes */" + sizeBytes);
@@ -116,8 +119,7 @@ final class FileResponse {
                 : new RangeSelection.Whole();
     }
 
-    private void sendRange(
-            HttpResponseStatus status, HttpHeaders headers, long offset, long lengthBytes, Runnable beforeFirstByte)
+    private void sendRange(HttpResponseStatus status, HttpHeaders headers, long offset, long lengthBytes)
             throws IOException {
         if (exchange.isHead() || lengthBytes == 0) {
             exchange.startResponse(status, headers, lengthBytes);
@@ -127,9 +129,6 @@ final class FileResponse {
             byte[] buffer = new byte[Chunk.SIZE_BYTES];
             // Read before the headers, so that an unavailable file gets 404 or 503 and not an aborted 200.
             int count = content.read(buffer);
-            if (offset == 0) {
-                beforeFirstByte.run();
-            }
             OutputStream body = exchange.startResponse(status, headers, lengthBytes);
             for (long position = offset; count >= 0; count = content.read(buffer)) {
                 body.write(buffer, 0, count);

@@ -1,42 +1,45 @@
 package org.zinder.zircon.node.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.HexFormat;
 import org.zinder.zircon.core.file.LinkTarget;
-import org.zinder.zircon.core.model.Sha256;
 import org.zinder.zircon.node.http.server.Exchange;
 import org.zinder.zircon.node.http.server.Problem;
+import org.zinder.zircon.node.transfer.UrlPaths;
 
 /**
- * Players and {@code curl -C -} send {@code bytes=N-} without a validator. For a name, the entity tag of the last
- * response from offset 0 serves as one.
+ * Keeps the download of a name on one edition. Players and {@code curl -C -} continue with {@code bytes=N-} and no
+ * validator. That request is refused, so the first request of a player is redirected to the edition's permanent link.
  */
 final class NameDownloads {
-    private static final int MAX_TARGET_COUNT = 4096;
+    /** FFmpeg and mpv send it. Other clients get no redirect, since some save its empty body as the file. */
+    private static final String PLAYER_HEADER = "icy-metadata";
 
-    /** Exceeds the duration of a film, which a player may read in one request. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofHours(6);
+    /** Without it, FFmpeg returns to the original URL at each seek. In a cache, {@code no-store} takes precedence. */
+    private static final String REDIRECT_EXPIRY_DATE = "Fri, 01 Jan 2100 00:00:00 GMT";
 
-    /** The keys are hashes, so that no link stays in memory. */
-    private final TokenTable<String> entityTags = new TokenTable<>(MAX_TARGET_COUNT, IDLE_TIMEOUT);
+    private NameDownloads() {}
 
-    void sendResponse(Exchange exchange, LinkTarget target, FileResponse response) throws IOException {
-        String key = HexFormat.of()
-                .formatHex(Sha256.computeDigest((target.link().getId() + "/" + target.path()).getBytes(UTF_8)));
-        if (RangeSelection.selectsRemainder(exchange.getHeader(HttpHeaderNames.RANGE))
-                && exchange.getHeader(HttpHeaderNames.IF_MATCH) == null
-                && exchange.getHeader(HttpHeaderNames.IF_RANGE) == null
-                && !response.getEntityTag().equals(entityTags.useToken(key))) {
+    static void sendResponse(Exchange exchange, Resource resource, FileResponse response) throws IOException {
+        if (exchange.getHeader(HttpHeaderNames.IF_MATCH) != null
+                || exchange.getHeader(HttpHeaderNames.IF_RANGE) != null) {
+            response.send();
+        } else if (RangeSelection.selectsRemainder(exchange.getHeader(HttpHeaderNames.RANGE))) {
             throw new Problem(
                     HttpResponseStatus.PRECONDITION_REQUIRED,
                     "the name may have another edition than when the download began; send its ETag as If-Match or"
                             + " If-Range, use the edition's permanent link, or download it from the start");
+        } else if (exchange.getHeader(PLAYER_HEADER) != null && !resource.directory()) {
+            sendRedirect(exchange, resource.target());
+        } else {
+            response.send();
         }
-        response.send(() -> entityTags.putToken(key, response.getEntityTag()));
+    }
+
+    private static void sendRedirect(Exchange exchange, LinkTarget target) throws IOException {
+        exchange.setHeader(HttpHeaderNames.LOCATION, "/v1/files/" + UrlPaths.encodeTarget(target));
+        exchange.setHeader(HttpHeaderNames.EXPIRES, REDIRECT_EXPIRY_DATE);
+        exchange.sendBytes(HttpResponseStatus.TEMPORARY_REDIRECT, "text/plain", new byte[0]);
     }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Tokens that stand for values, in memory only. A full table drops its least recently used token. */
+/** Random tokens that stand for values, in memory only. A full table drops its least recently used token. */
 final class TokenTable<V> {
     private static final int TOKEN_BYTES = 18;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -50,20 +50,15 @@ final class TokenTable<V> {
         return Base64.getUrlEncoder().encodeToString(bytes);
     }
 
-    String issueToken(V value) {
-        String token = generateToken();
-        putToken(token, value);
-        return token;
-    }
-
-    /** Replaces any value that {@code token} has. */
-    synchronized void putToken(String token, V value) {
-        removeToken(token);
+    synchronized String issueToken(V value) {
+        removeExpired();
         if (entries.size() == maxSize) {
             entries.pollFirstEntry();
         }
+        String token = generateToken();
         entries.putLast(token, new Entry<>(value, clock.getNanoTime()));
         scheduleSweep();
+        return token;
     }
 
     /** Returns the value of {@code token} and restarts its idle timeout, or null if it is unknown or expired. */

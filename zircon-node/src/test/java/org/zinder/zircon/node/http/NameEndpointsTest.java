@@ -31,9 +31,6 @@ class NameEndpointsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "requests without a validator do not identify their download",
-            withExceptions = AssertionError.class)
     void interleavedDownloadsOfANameNeverMixEditions() throws Exception {
         try (TestServer server = new TestServer()) {
             JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
@@ -70,7 +67,7 @@ class NameEndpointsTest {
                             .body())
                     .asString(UTF_8)
                     .isEqualTo("second");
-            for (String range : List.of("bytes=2-99", "bytes=-2", "bytes=0-", "bytes=2-")) {
+            for (String range : List.of("bytes=2-99", "bytes=-2", "bytes=0-")) {
                 assertThat(server.get("/v1/files/" + id, "Range", range).statusCode())
                         .isEqualTo(206);
             }
@@ -127,5 +124,62 @@ class NameEndpointsTest {
             server.network.addChunk(record);
             assertProblem(server.get("/v1/chunks/" + record.getKey().toHex()), 400);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a bounded range without a validator does not identify its download",
+            withExceptions = AssertionError.class)
+    void joinedBoundedRangesOfANameNeverMixEditions() throws Exception {
+        try (TestServer server = new TestServer()) {
+            JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
+            publishEdition(server, name, "first");
+            String start = new String(
+                    server.get(getFilePath(name), "Range", "bytes=0-1").body(), UTF_8);
+            publishEdition(server, name, "second");
+            String remainder = new String(
+                    server.get(getFilePath(name), "Range", "bytes=2-99").body(), UTF_8);
+
+            assertThat(start + remainder).isNotEqualTo("ficond");
+        }
+    }
+
+    @Test
+    void statusOfAResumeDoesNotRevealAnEarlierDownload() throws Exception {
+        try (TestServer server = new TestServer()) {
+            JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
+            publishEdition(server, name, "first");
+            assertProblem(server.get(getFilePath(name), "Range", "bytes=2-"), 428);
+
+            assertThat(server.get(getFilePath(name)).body()).asString(UTF_8).isEqualTo("first");
+
+            assertProblem(server.get(getFilePath(name), "Range", "bytes=2-"), 428);
+        }
+    }
+
+    @Test
+    void playerSeeksInTheEditionThatItOpened() throws Exception {
+        try (TestServer server = new TestServer()) {
+            JsonNode name = parseJson(server.send("POST", "/v1/names", NO_BODY));
+            String id = server.publishDirectory("films/é #1+?%.mp4");
+            server.postJson(
+                    API_TOKEN, "/v1/editions", Map.of("key", name.get("key").asString(), "editionLink", id));
+            var redirect = server.get(
+                    getFilePath(name) + "/films/%C3%A9%20%231%2B%3F%25.mp4", "Range", "bytes=0-", "Icy-MetaData", "1");
+            assertThat(redirect.statusCode()).isEqualTo(307);
+            assertThat(getHeader(redirect, "cache-control")).isEqualTo("no-store");
+            assertThat(getHeader(redirect, "expires")).contains("2100");
+
+            publishEdition(server, name, "second");
+
+            assertThat(server.get(getHeader(redirect, "location"), "Range", "bytes=6-", "Icy-MetaData", "1")
+                            .body())
+                    .asString(UTF_8)
+                    .isEqualTo("é #1+?%.mp4");
+        }
+    }
+
+    private static String getFilePath(JsonNode name) {
+        return "/v1/files/" + FileLink.parse(name.get("link").asString()).getId();
     }
 }
