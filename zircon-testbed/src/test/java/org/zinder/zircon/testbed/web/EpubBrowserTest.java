@@ -65,4 +65,27 @@ class EpubBrowserTest extends BrowserTestBase {
         openFile("oversized.epub", EpubFixture.createBook(3, new byte[33_000_000]));
         browser.waitForText("#content .notice.error", "larger than 32.0 MB");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            text/part%202.xhtml | Part2:b.xhtml                         | Second
+            <itemref idref='part2 | <!-- a -- b --><itemref idref='part2 | Second
+            idref='part2        | idref='unknown                        | has no file
+            """)
+    void nonconformingPackageLosesNoChapter(String original, String replacement, String expectedText)
+            throws IOException {
+        Map<String, byte[]> files = EpubFixture.createFiles(3, createChapter("First"), createChapter("Second"));
+        files.put("book/Part2:b.xhtml", createChapter("Second"));
+        files.put(
+                "book/package.opf",
+                new String(files.get("book/package.opf"), UTF_8)
+                        .replace(original, replacement)
+                        .getBytes(UTF_8));
+        openFile("book.epub", EpubFixture.createArchive(files));
+        browser.waitForFrameText("First");
+
+        browser.pressKeys(Keys.PAGE_DOWN);
+
+        browser.waitForFrameText(expectedText);
+    }
 }

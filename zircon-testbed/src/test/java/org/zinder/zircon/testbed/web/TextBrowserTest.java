@@ -36,6 +36,15 @@ class TextBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void carriageReturnEndsALine() throws IOException {
+        openFile("table.csv", "a;b\r1;2\r\n3;4".getBytes(UTF_8));
+        browser.waitForText("pre.text", "3;4");
+
+        assertThat(browser.evaluateScript("document.querySelector('pre.text').textContent"))
+                .isEqualTo("a;b\n1;2\n3;4");
+    }
+
+    @Test
     void undeclaredEncodingIsReportedAndCanBeChosen() throws IOException {
         openFile("a.txt", CHINESE.getBytes(GBK));
         chooseEncoding("gbk", CHINESE);

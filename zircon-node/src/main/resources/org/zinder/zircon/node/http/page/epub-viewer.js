@@ -25,18 +25,22 @@ export async function showEpub(viewer, file, context) {
 async function readBook(archive) {
   const container = parseXml(await archive.readText("META-INF/container.xml"));
   const packagePath = container.querySelector("rootfile")?.getAttribute("full-path") ?? "content.opf";
-  const packageDocument = parseXml(await archive.readText(packagePath));
+  // The XML parser stops at the first error, and the HTML parser that replaces it knows no namespace prefix.
+  const packageDocument = parseMarkup((await archive.readText(packagePath)).replace(/(<\/?)[\w.-]+:/g, "$1"), true);
+  const selectElements = (selector) => [...Document.prototype.querySelectorAll.call(packageDocument, selector)];
   const getItemPath = (selector) => {
-    const reference = packageDocument.querySelector(`manifest > item${selector}`)?.getAttribute("href");
-    return reference && resolveReference(reference, packagePath)?.path;
+    const reference = selectElements(`manifest item${selector}`)[0]?.getAttribute("href");
+    if (!reference) return undefined;
+    // Without "./", a name such as `Part2:b.xhtml` has a URL scheme.
+    const relativePath = resolveReference(`./${reference}`, packagePath)?.path;
+    return relativePath && archive.hasFile(relativePath) ? relativePath : resolveReference(reference, packagePath)?.path;
   };
-  const paths = [...packageDocument.querySelectorAll("spine > itemref")]
-    .map((item) => getItemPath(`[id="${CSS.escape(item.getAttribute("idref"))}"]`)).filter(Boolean);
-  if (paths.length === 0) throw new Error(`This book is damaged: “${packagePath}” lists no chapter.`);
-  await checkUnencrypted(archive, paths);
+  const paths = selectElements("spine itemref").map((item) => getItemPath(`[id="${CSS.escape(item.getAttribute("idref"))}"]`));
+  if (!paths.some(Boolean)) throw new Error(`This book is damaged: “${packagePath}” lists no chapter.`);
+  await checkUnencrypted(archive, paths.filter(Boolean));
   const outlinePath = getItemPath("[properties~=nav]") ?? getItemPath("[media-type='application/x-dtbncx+xml']");
   return {
-    sections: paths.map((path) => createSection(archive, path)),
+    sections: paths.map((path, index) => (path ? createSection(archive, path) : createMissingSection(index))),
     getAttachment: (path) => createAttachment(archive, path),
     outline: outlinePath && archive.hasFile(outlinePath) ? parseOutline(await archive.readText(outlinePath)) : [],
     resolveOutlineEntry: ({ reference }) => (reference ? resolveReference(reference, outlinePath) : null),
@@ -50,6 +54,17 @@ function createSection(archive, path) {
       ? parseMarkup(`<img src="/${encodePath(path)}">`, false)
       : parseChapter(await archive.readText(path))),
     embedResources: (source) => archive.embedResources(source, path),
+  };
+}
+
+function createMissingSection(index) {
+  return {
+    path: `missing-chapter-${index + 1}`,
+    loadDocument: async () => {
+      const source = parseMarkup("", false);
+      source.body.append(createDocumentNotice("This book lists a chapter here, but has no file for it."));
+      return source;
+    },
   };
 }
 

@@ -27,11 +27,15 @@ export async function showText(viewer, file, { state, cache, reportError, signal
       .finally(() => (moreButton.disabled = false));
   });
   let decoder;
+  let endsWithCarriageReturn;
 
   function appendRange(bytes, index) {
     const decoded = decoder.decode(bytes, { stream: !isComplete(index + 1) });
     menu.checkText(decoded);
-    appendLines(text, decoded);
+    // A browser does not break a line at CR. A range can end between the CR and the LF of one line break.
+    const remainder = index > 0 && endsWithCarriageReturn ? decoded.replace(/^\n/, "") : decoded;
+    endsWithCarriageReturn = decoded.endsWith("\r");
+    appendLines(text, remainder.replace(/\r\n?/g, "\n"));
     moreButton.hidden = isComplete(index + 1);
   }
 
