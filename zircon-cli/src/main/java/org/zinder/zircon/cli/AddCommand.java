@@ -42,11 +42,17 @@ final class AddCommand extends SourceCommand {
         }
         NameKey nameKey = readNameKey();
         CollectionUpdate update = addCatalog(new CollectionUpdate());
+        boolean hasLink = false;
+        int excludedCount = 0;
         for (String source : sources) {
             if (ReadCommand.resemblesLink(source) && !new File(source).exists()) {
-                update.addLink(EntryPaths.toPrefix(directoryPath), LinkTarget.parseStrictly(source));
+                update.addFilteredLink(
+                        EntryPaths.toPrefix(directoryPath), LinkTarget.parseStrictly(source), createFilter());
+                hasLink = true;
+            } else if (isExcluded(Path.of(source))) {
+                printNotice("skipping a PATH that --exclude matches: " + source);
+                excludedCount++;
             } else {
-                requireNonEmpty(Path.of(source));
                 if (Files.readAttributes(Path.of(source), BasicFileAttributes.class)
                                 .isOther()
                         || StandardStreams.isClosedDescriptor(Path.of(source))) {
@@ -56,7 +62,24 @@ final class AddCommand extends SourceCommand {
                 update.addSource(directoryPath, scanSource(Path.of(source), null));
             }
         }
+        if (excludedCount > 0 && excludedCount == sources.size()) {
+            throw new IllegalArgumentException("--exclude matches every PATH");
+        }
+        if (!hasLink) {
+            reportUnmatchedPatterns();
+        }
         publishCollection(update, nameKey);
+        // The entries of a link are listed only during the publication.
+        if (hasLink) {
+            reportUnmatchedPatterns();
+        }
         return ExitCode.SUCCESS;
+    }
+
+    /** A shell wildcard makes each file an argument. For a single directory, the patterns concern only its content. */
+    private boolean isExcluded(Path path) {
+        requireNonEmpty(path);
+        return (sources.size() > 1 || !Files.isDirectory(path))
+                && createFilter().excludesArgument(path);
     }
 }

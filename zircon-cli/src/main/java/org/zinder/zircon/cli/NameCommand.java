@@ -70,13 +70,17 @@ final class NameCommand {
         @Parameters(index = "0", paramLabel = "KEY_FILE", description = "The name's key.")
         Path keyFile = Path.of("");
 
-        @Parameters(index = "1", paramLabel = "LINK", description = "The link of a file or directory, without a path.")
+        @Parameters(
+                index = "1",
+                paramLabel = "LINK",
+                description = "The link of a file or directory, without a path. '-' reads it from stdin.")
         String link = "";
 
         @Override
         ExitCode runTransfer() throws IOException {
             NameKey key = NameKeyFile.read(keyFile);
-            LinkTarget target = LinkTarget.parseStrictly(link);
+            LinkTarget target =
+                    LinkTarget.parseStrictly(link.equals(STANDARD_STREAM) ? ReadCommand.readAllLinkText() : link);
             if (!target.path().isEmpty()) {
                 throw new IllegalArgumentException(
                         "LINK must have no path, since an edition is a whole file or directory");

@@ -52,6 +52,7 @@ final class PutCommand extends SourceCommand {
         requireNonEmpty(path);
         NameKey nameKey = readNameKey();
         LocalSource source = isStream() ? null : scanSource(path, name);
+        reportUnmatchedPatterns();
         if (source != null && isCollection(source)) {
             publishCollection(addCatalog(CollectionUpdate.replaceWith(source)), nameKey);
         } else if (forcesCollection || baseText != null || catalogFile != null) {

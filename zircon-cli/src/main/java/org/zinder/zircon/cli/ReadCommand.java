@@ -27,6 +27,9 @@ abstract class ReadCommand extends TransferCommand {
             "zircon://ID, or zircon://ID/PATH inside a directory. '-' reads it from stdin, which keeps it"
                     + " out of the shell's history and the process list.";
 
+    /** A UTF-16 code unit has at most 3 bytes, so text that is truncated after this is refused as too long. */
+    private static final int MAX_LINK_TEXT_BYTES = 3 * LinkTarget.MAX_TEXT_LENGTH;
+
     private static final Pattern LINK_FEATURE = Pattern.compile("(?i)zircon:|://|\\p{Alnum}{80}");
 
     @Option(
@@ -108,13 +111,16 @@ abstract class ReadCommand extends TransferCommand {
         }
     }
 
+    /** Reads stdin to its end, so that a path on a further line is not overlooked. */
+    static String readAllLinkText() throws IOException {
+        return new String(StandardStreams.getInput().readNBytes(MAX_LINK_TEXT_BYTES + 1), UTF_8);
+    }
+
     /** Reads until a line completes the link, so that a person who pastes it need not type an end of file. */
     private static LinkTarget readTarget() throws IOException {
         InputStream input = StandardStreams.getInput();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        // A UTF-16 code unit has at most 3 bytes, so text that is truncated here is refused as too long.
-        int maxBytes = 3 * LinkTarget.MAX_TEXT_LENGTH;
-        for (int next; bytes.size() <= maxBytes && (next = input.read()) >= 0; ) {
+        for (int next; bytes.size() <= MAX_LINK_TEXT_BYTES && (next = input.read()) >= 0; ) {
             bytes.write(next);
             if (next == '\n' && LinkTarget.hasCompleteId(bytes.toString(UTF_8))) {
                 break;

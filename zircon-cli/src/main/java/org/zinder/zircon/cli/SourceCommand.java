@@ -33,6 +33,8 @@ abstract class SourceCommand extends PublishCommand {
     @Nullable
     Path catalogFile;
 
+    private final List<SourceFilter> filters = new ArrayList<>();
+
     /** Java resolves the empty path to the working directory, which an unset shell variable must not publish. */
     static void requireNonEmpty(Path path) {
         if (path.toString().isEmpty()) {
@@ -45,9 +47,21 @@ abstract class SourceCommand extends PublishCommand {
         return false;
     }
 
+    final SourceFilter createFilter() {
+        filters.add(new SourceFilter(includesHidden, excludePatterns));
+        return filters.getLast();
+    }
+
+    final void reportUnmatchedPatterns() {
+        excludePatterns.stream()
+                .distinct()
+                .filter(pattern -> filters.stream()
+                        .allMatch(filter -> filter.getUnmatchedPatterns().contains(pattern)))
+                .forEach(pattern -> printNotice("--exclude '" + pattern + "' matches nothing"));
+    }
+
     final LocalSource scanSource(Path path, @Nullable String publishedName) throws IOException {
-        SourceFilter filter = new SourceFilter(includesHidden, excludePatterns);
-        LocalSource source = new LocalSource(path, publishedName, filter);
+        LocalSource source = new LocalSource(path, publishedName, createFilter());
         if (nameKeyFile != null && source.containsFile(nameKeyFile)) {
             throw new IllegalArgumentException(
                     "PATH includes the private key " + nameKeyFile + "; move the key elsewhere, or use --exclude");
@@ -63,7 +77,6 @@ abstract class SourceCommand extends PublishCommand {
                 case EXCLUDED -> {}
             }
         });
-        filter.getUnmatchedPatterns().forEach(pattern -> printNotice("--exclude '" + pattern + "' matches nothing"));
         return source;
     }
 

@@ -101,6 +101,33 @@ class TransferCommandsTest {
     }
 
     @Test
+    void addAppliesExcludePatternsToItsArgumentsAndLinks() throws Exception {
+        Files.createDirectories(directory.resolve("scans/drafts"));
+        for (String path : List.of("scans/a.txt", "scans/drafts/b.txt", "c.txt", "d.tmp")) {
+            Files.writeString(directory.resolve(path), path);
+        }
+        String publisher = "--data-dir=" + publisherDirectory;
+        String link = runProcess("", "put", "scans", publisher).getOutput();
+
+        Outcome outcome = runProcess(
+                "", "add", link, "c.txt", "d.tmp", "--exclude=*.tmp", "--exclude=drafts", "--dry-run", publisher);
+
+        assertThat(outcome.getOutput().lines()).containsExactlyInAnyOrder("added\tc.txt", "added\tscans/a.txt");
+        assertThat(outcome.stderr()).doesNotContain("matches nothing");
+    }
+
+    @Test
+    void namePublishReadsItsLinkFromStandardInput() throws Exception {
+        var _ = NameKeyFile.create(directory.resolve("key"));
+        String publisher = "--data-dir=" + publisherDirectory;
+        String link = runProcess("text", "put", "-", publisher).getOutput();
+
+        assertThat(runProcess(link + "\n", "name", "publish", "key", "-", publisher)
+                        .getOutput())
+                .isEqualTo(link);
+    }
+
+    @Test
     void keyOnStandardInputIsNotPublishedUnderItsName() throws Exception {
         String key = NameKeyFile.toText(NameKeyFile.create(directory.resolve("site.key")));
 

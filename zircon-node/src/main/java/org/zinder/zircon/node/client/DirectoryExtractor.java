@@ -44,10 +44,14 @@ final class DirectoryExtractor {
     DirectoryExtractor(ResumingStream stream, DirectoryClient directories, LinkTarget target) throws IOException {
         this.stream = stream;
         prefix = EntryPaths.toPrefix(target.path());
-        directories.listEntries(
-                target,
-                entry -> entries.add(new FileEntry(
-                        entry.getPath(), getSizeBytes(), entry.file().sizeBytes())));
+        RequestRetries.sendWithRetries(() -> {
+            entries.clear();
+            directories.listEntries(
+                    target,
+                    entry -> entries.add(new FileEntry(
+                            entry.getPath(), getSizeBytes(), entry.file().sizeBytes())));
+            return entries;
+        });
         require(
                 getSizeBytes() == stream.getContent().sizeBytes(),
                 "the files of a directory do not match its total size");

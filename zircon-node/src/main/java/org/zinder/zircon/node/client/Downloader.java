@@ -36,7 +36,7 @@ public final class Downloader {
 
     /** Writes one file to {@code output}, and returns its size. */
     public long download(LinkTarget target, OutputStream output) throws IOException {
-        try (ResumingStream stream = new ResumingStream(client, client.resolveLink(target), 0, ZirconClient.TO_END)) {
+        try (ResumingStream stream = new ResumingStream(client, resolveLink(target), 0, ZirconClient.TO_END)) {
             if (stream.getContent().kind() == ContentKind.DIRECTORY) {
                 throw new IllegalArgumentException(
                         "the link names a directory, which cannot be written to a stream; append /PATH to select a file");
@@ -52,17 +52,19 @@ public final class Downloader {
      */
     public Result download(LinkTarget requested, Path output) throws IOException {
         FileErrors.requireNoDanglingLink(output);
-        LinkTarget target = client.resolveLink(requested);
+        LinkTarget target = resolveLink(requested);
         boolean usesPublishedName = Files.isDirectory(output);
         try (StagingDirectory staging = new StagingDirectory(
                 getParent(output), requested, client.getEndpoint().token())) {
             if (!usesPublishedName && !staging.supportsName(String.valueOf(output.getFileName()))) {
                 throw new IllegalArgumentException(output + ": the file system cannot hold this name");
             }
+            staging.recoverContent();
             // A name may lead to other bytes than before, so its checksums are bound to the content's entity tag.
             boolean isName = requested.link().isName();
             if (isName && Files.isRegularFile(staging.getContentPath())) {
-                staging.getChecksumLog().setDownloadId(client.getEntityTag(target));
+                staging.getChecksumLog()
+                        .setDownloadId(RequestRetries.sendWithRetries(() -> client.getEntityTag(target)));
             }
             long verifiedBytes = verifyPartialFile(staging);
             // The last byte is requested again because a range that starts at the end of the file is invalid.
@@ -97,6 +99,10 @@ public final class Downloader {
     /** The directory that holds an unfinished {@link #download(LinkTarget, Path)} with these arguments, if one exists. */
     public static Optional<Path> findPartialDownload(LinkTarget target, Path output) {
         return Optional.of(StagingDirectory.getPath(getParent(output), target)).filter(Files::exists);
+    }
+
+    private LinkTarget resolveLink(LinkTarget target) throws IOException {
+        return RequestRetries.sendWithRetries(() -> client.resolveLink(target));
     }
 
     /** The content of a collection's directory starts with its first file, so that file's loss fails the request. */

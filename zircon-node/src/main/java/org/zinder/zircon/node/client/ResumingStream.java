@@ -37,7 +37,7 @@ public final class ResumingStream implements AutoCloseable {
         this.client = client;
         this.target = target;
         this.offset = offset;
-        content = client.open(target, offset, length);
+        content = RequestRetries.sendWithRetries(() -> client.open(target, offset, length));
         endOffset =
                 length == ZirconClient.TO_END ? content.sizeBytes() : Math.min(content.sizeBytes(), offset + length);
     }
@@ -79,7 +79,9 @@ public final class ResumingStream implements AutoCloseable {
             isBodyAtOffset = isBodyAtOffset && trySkip(skipBytes);
         } else {
             endOffset = newOffset + length;
-            reopen();
+            isBodyAtOffset = false;
+            // After a refusal, the next read retries.
+            reopenAfterDelay(Duration.ZERO);
         }
     }
 

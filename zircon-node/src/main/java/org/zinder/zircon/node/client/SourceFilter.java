@@ -85,6 +85,25 @@ public final class SourceFilter {
         return StagingDirectory.isStagingName(name) ? Optional.of(Reason.PARTIAL_DOWNLOAD) : Optional.empty();
     }
 
+    /** Whether a pattern matches the name of {@code path}, or {@code path} as the user wrote it. */
+    public boolean excludesArgument(Path path) {
+        return matchExclusions(path, path.normalize().toString(), Files.isDirectory(path));
+    }
+
+    /** Whether a pattern matches a published entry or a directory above it. The path of an empty directory ends in a slash. Thread-safe. */
+    public synchronized boolean excludesEntry(String relativePath) {
+        for (int end = 1; !exclusions.isEmpty() && end <= relativePath.length(); end++) {
+            boolean isDirectory = relativePath.startsWith("/", end);
+            if (isDirectory || (end == relativePath.length() && !relativePath.endsWith("/"))) {
+                String path = relativePath.substring(0, end);
+                if (matchExclusions(Path.of(path), path, isDirectory)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     private boolean matchExclusions(Path path, String relativePath, boolean isDirectory) {
         boolean isExcluded = false;
         for (Exclusion exclusion : exclusions) {

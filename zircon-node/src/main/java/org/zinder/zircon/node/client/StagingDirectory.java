@@ -74,6 +74,32 @@ final class StagingDirectory implements AutoCloseable {
         checksumLog = new ChecksumLog(logPath, lock.getChannel(), String.valueOf(path.getFileName()), fallbackKey);
     }
 
+    /** Undoes an interrupted {@link #moveContentTo}, so that the content shares neither inode nor permissions with a user's file. */
+    void recoverContent() throws IOException {
+        Path content = getContentPath();
+        if (Files.isRegularFile(content, NOFOLLOW_LINKS)
+                && path.getFileSystem().supportedFileAttributeViews().contains("unix")
+                && (int) Files.getAttribute(content, "unix:nlink", NOFOLLOW_LINKS) > 1) {
+            Files.delete(content);
+        }
+        Path replacement = getReplacementPath();
+        if (Files.isRegularFile(replacement, NOFOLLOW_LINKS)
+                && Files.isReadable(replacement)
+                && Files.notExists(content, NOFOLLOW_LINKS)) {
+            // A copy of a stream has the permissions, group and ACL of a new file.
+            try (InputStream bytes = Files.newInputStream(replacement, NOFOLLOW_LINKS)) {
+                Files.delete(replacement);
+                FileErrors.runWithPath(content, () -> Files.copy(bytes, content));
+            }
+        }
+        LocalFiles.deleteRecursively(replacement);
+    }
+
+    /** Holds the complete file while it gets the permissions of the one that it replaces. */
+    private Path getReplacementPath() {
+        return path.resolve("replacement");
+    }
+
     /** Its owner could read and replace the content. A new file shows as whom the file system records this user. */
     private void requireOwnDirectory() throws IOException {
         if (!path.getFileSystem().supportedFileAttributeViews().contains("owner")) {
@@ -193,7 +219,7 @@ final class StagingDirectory implements AutoCloseable {
                     path.toString(), null, "another program deleted or changed files during the download; repeat it");
         }
         if (mayReplace) {
-            LocalFiles.replaceFile(getContentPath(), destination);
+            LocalFiles.replaceFile(Files.move(getContentPath(), getReplacementPath()), destination);
         } else {
             LocalFiles.moveWithoutReplacing(getContentPath(), destination);
         }
@@ -221,7 +247,7 @@ final class StagingDirectory implements AutoCloseable {
     public void close() throws IOException {
         try (lock) {
             awaitFileSyncs();
-            if (Files.exists(getContentPath())) {
+            if (Files.exists(getContentPath()) || Files.exists(getReplacementPath())) {
                 checksumLog.finishBlock();
                 return;
             }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.Description;
 import org.zinder.zircon.core.file.ContentKind;
@@ -15,6 +16,7 @@ import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.node.client.LocalSource;
+import org.zinder.zircon.node.client.SourceFilter;
 
 /** What the next edition of a collection adds, describes and removes. All paths are relative to the collection's root. */
 public final class CollectionUpdate {
@@ -30,7 +32,7 @@ public final class CollectionUpdate {
     record SourceAddition(String prefix, LocalSource source) {}
 
     /** If {@code path} is empty or ends in a slash, the target's own name is appended to it. */
-    record LinkAddition(String path, LinkTarget target, Description description) {}
+    record LinkAddition(String path, LinkTarget target, Description description, Predicate<String> isExcluded) {}
 
     /** An update whose edition has the files of {@code directory} and whatever else is added, and no other entry. */
     public static CollectionUpdate replaceWith(LocalSource directory) {
@@ -58,9 +60,15 @@ public final class CollectionUpdate {
         return addLink(path, target, Description.NONE);
     }
 
+    /** As {@link #addLink(String, LinkTarget)}, without what the patterns of {@code filter} match. If they match, the other files are copied. */
+    public CollectionUpdate addFilteredLink(String path, LinkTarget target, SourceFilter filter) {
+        links.add(new LinkAddition(requirePathOrRoot(path), target, Description.NONE, filter::excludesEntry));
+        return this;
+    }
+
     /** {@code description} replaces that of the target unless it is {@link Description#NONE}. */
     CollectionUpdate addLink(String path, LinkTarget target, Description description) {
-        links.add(new LinkAddition(requirePathOrRoot(path), target, description));
+        links.add(new LinkAddition(requirePathOrRoot(path), target, description, _ -> false));
         return this;
     }
 

@@ -156,8 +156,6 @@ final class LinkImporter {
             listing.add(new CollectionEntry(
                     new FileEntry(EntryPaths.toPrefix(target.path()), 0, 0), null, Description.NONE));
         }
-        // The readers of an edition can read what its base had anyway.
-        boolean isPartial = !target.path().isEmpty() && !base.hasLink(target.link());
         List<ImportedEntry> entries = new ArrayList<>();
         int prefixLength = EntryPaths.toPrefix(target.path()).length();
         for (CollectionUpdate.LinkAddition link : links) {
@@ -173,7 +171,16 @@ final class LinkImporter {
                         "a link was published without a name, so it needs a path in a catalog");
             }
             String fullPath = keepsName ? path + name : path;
+            List<CollectionEntry> includedEntries = new ArrayList<>();
             for (CollectionEntry entry : listing) {
+                if (!link.isExcluded().test(isFile ? name : entry.getPath().substring(prefixLength))) {
+                    includedEntries.add(entry);
+                }
+            }
+            // The readers of an edition can read what its base had anyway.
+            boolean isPartial = (!target.path().isEmpty() || includedEntries.size() < listing.size())
+                    && !base.hasLink(target.link());
+            for (CollectionEntry entry : includedEntries) {
                 CollectionEntry moved = entry.withPath(
                         isFile ? fullPath : fullPath + "/" + entry.getPath().substring(prefixLength));
                 entries.add(new ImportedEntry(

@@ -50,9 +50,13 @@ final class OpenCollection implements PageCache.Fetcher {
     /** The content of {@code link}, which must extend to {@code endOffset}. */
     SharedContent getSource(FileLink link, long endOffset) throws IOException {
         SharedContent source = retainSource(link);
-        require(
-                endOffset <= source.getSizeBytes(),
-                "the collection refers to a range beyond the end of a link's content");
+        try {
+            require(
+                    endOffset <= source.getSizeBytes(),
+                    "the collection refers to a range beyond the end of a link's content");
+        } catch (TransferException e) {
+            throw e.describeLoss("content that this collection refers to");
+        }
         return source;
     }
 

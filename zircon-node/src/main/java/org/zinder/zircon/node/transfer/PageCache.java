@@ -111,6 +111,8 @@ public final class PageCache implements PageSource, AutoCloseable {
             return chunk.isPresent()
                     ? address.decryptChunk(chunk.get())
                     : fetcher.readRange(address.pack(), address.getOffset(), ChunkCipher.BLOCK_BYTES);
+        } catch (TransferException e) {
+            throw e.describeLoss("a page of this collection's listing or index");
         } finally {
             fetchPermits.release();
         }

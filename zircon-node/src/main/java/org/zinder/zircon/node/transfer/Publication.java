@@ -82,7 +82,7 @@ public final class Publication implements AutoCloseable {
                         .get()
                         .getReader()
                         .findTotals(EntryPaths.toPrefix(path))
-                        .map(totals -> new FileEntry(path + "/", 0, totals.sizeBytes()))
+                        .map(totals -> new FileEntry(path.endsWith("/") ? path : path + "/", 0, totals.sizeBytes()))
                 : Optional.of(getContent());
     }
 

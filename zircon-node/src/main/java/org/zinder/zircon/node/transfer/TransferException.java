@@ -54,4 +54,11 @@ public final class TransferException extends IOException {
     public Reason getReason() {
         return reason;
     }
+
+    /** For a failure inside a collection, where the message about an unknown link would be wrong. */
+    TransferException describeLoss(String lostPart) {
+        return getReason() == Reason.NOT_FOUND
+                ? new TransferException(Reason.NOT_FOUND, "the network has lost " + lostPart)
+                : this;
+    }
 }

@@ -286,6 +286,33 @@ class EditionAccuracyTest extends ClientFixture {
         }
     }
 
+    @Test
+    void excludedEntriesOfALinkAreNeitherListedNorReadable() throws IOException {
+        createFiles("report.txt", "sources.tmp", "old/drafts/names.txt");
+        FileLink source = uploadPath(input).link();
+        SourceFilter filter = new SourceFilter(false, List.of("*.tmp", "drafts/", "report.txt/"));
+
+        FileLink link = publishEdition(
+                        null, new CollectionUpdate().addFilteredLink("added", new LinkTarget(source, ""), filter))
+                .link();
+
+        assertThat(listEntries(link))
+                .singleElement()
+                .extracting(entry -> entry.file().source())
+                .isNotEqualTo(source);
+        assertThat(readFile(link, "added/report.txt")).isEqualTo("report.txt");
+    }
+
+    @Test
+    void directoryIsReadDespiteASecondTrailingSlash() throws IOException {
+        createFiles("sub/a.txt");
+        FileLink link = publishEdition(null, replaceWithInput()).link();
+
+        try (RemoteContent content = client.open(new LinkTarget(link, "sub//"))) {
+            assertThat(content.body()).hasContent("sub/a.txt");
+        }
+    }
+
     private CollectionUpdate replaceWithInput() throws IOException {
         return CollectionUpdate.replaceWith(new LocalSource(input, null));
     }

@@ -45,6 +45,6 @@ class LostListingTest extends ClientFixture {
                 .isEqualTo(5);
         assertThatThrownBy(() -> downloader.download(new LinkTarget(link, ""), output))
                 .isInstanceOf(TransferException.class)
-                .hasMessageNotContaining("a.txt");
+                .hasMessageNotContainingAny("a.txt", "another network");
     }
 }

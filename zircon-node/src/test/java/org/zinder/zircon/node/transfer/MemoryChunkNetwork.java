@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.zinder.zircon.core.client.InsertResult;
@@ -27,6 +28,7 @@ public final class MemoryChunkNetwork extends StandaloneChunkNetwork {
     private final AtomicInteger fetchCount = new AtomicInteger();
     private final AtomicInteger openSessionCount = new AtomicInteger();
     private final AtomicInteger remainingInsertCount = new AtomicInteger(Integer.MAX_VALUE);
+    private final AtomicBoolean refusesNextSession = new AtomicBoolean();
     private volatile Function<ChunkKey, CompletableFuture<FetchResult>> fetchHandler = this::answerFetch;
     private volatile CompletableFuture<InsertResult> refusal =
             CompletableFuture.completedFuture(InsertResult.RETRY_LATER);
@@ -39,6 +41,11 @@ public final class MemoryChunkNetwork extends StandaloneChunkNetwork {
     /** While false, every request is answered with retry-later. */
     public void setAvailable(boolean available) {
         this.available = available;
+    }
+
+    /** Answers with retry-later until the next session is closed. */
+    public void refuseNextSession() {
+        refusesNextSession.set(true);
     }
 
     /** The counts of {@code keys} time out. */
@@ -119,6 +126,13 @@ public final class MemoryChunkNetwork extends StandaloneChunkNetwork {
     @Override
     public Session openSession() {
         openSessionCount.incrementAndGet();
+        if (refusesNextSession.getAndSet(false)) {
+            available = false;
+            return createSession(() -> {
+                available = true;
+                openSessionCount.decrementAndGet();
+            });
+        }
         return createSession(openSessionCount::decrementAndGet);
     }
 
