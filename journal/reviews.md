@@ -163,3 +163,16 @@ A model that wrote none of the changes read their product code against the invar
 Accepted. `audit readers --nodes 200 --profile mixed` once reported 2 linked fetches for new readers. I repeated that run with the author's
 tracing patch. Both belonged to the last control reader, who dials every seed, and were routed after she had stopped. The audit now waits
 10 s before it counts a group. The limit of 0 and the seed are the same, and no count is discarded. The last group's late requests now count too.
+
+## Tests of the client fixes before 27c40543
+
+Each fix was reverted in the main sources, with its tests kept. All of these then failed.
+
+| Fix | Failing tests |
+|---|---|
+| d4fd9403, 7b492bac, 383ffa87 | 3, 7 and 19 cases of `LinkTargetTest`, each at its own commit. For the last, `parseStrictly` called `parse`. |
+| a50563ad | 3 cases of `EditionAccuracyTest.addedPathIsNeverShortened` |
+| 37bafa1f | `NameEndpointsTest.ticketsAndEntityTagsNeverMixTwoEditions` |
+| 6a9b54ff | All 4 of `ReplacedFileTest` |
+| be57b3b7 | `OlderIndexTest.rareWordIsFoundWithoutAScanOfTheDocuments`, and 2 cases of `FoldingAnalyzerTest` |
+| 0fb8196c | `ReplacedFileTest.onlyTheOwnerKeepsAccessIfTheAclIsUnreadable` |

@@ -1,0 +1,9 @@
+# A staged file kept the permissions of a file that it had not replaced
+
+- **Found by:** an independent test of the clients.
+- **Symptom:** After a failed replacement of a file with mode 0666, a download to another path had that mode. After a kill at the
+  replacement of a read-only file, every repeat failed.
+- **Cause:** The mode, group and ACL were set before the rename, and a resume reset none of them.
+- **Fix:** The file is first renamed to `replacement`. A later download copies its bytes to a new file, and verifies them as usual.
+- **Cost:** That repeat needs the space of the file twice.
+- **Test:** `DownloadRecoveryTest.failedReplacementIsResumedWithoutItsPermissions`.
