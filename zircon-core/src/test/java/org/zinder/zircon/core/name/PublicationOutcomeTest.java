@@ -251,6 +251,22 @@ class PublicationOutcomeTest {
     }
 
     @Test
+    void simultaneousEqualRequestsGetDifferentNumbers() {
+        runPublisher(createPublisher(0, 1));
+        List<NameResult> results = new ArrayList<>();
+
+        runAttempts(createPublisher(1, 1, 2), 50, results::add);
+        runAttempts(createPublisher(1, 1, 2), 50, results::add);
+        // In lockstep, both resolve the base. A request that first resolves the new edition is a repeat.
+        network.runRounds();
+
+        assertThat(results)
+                .map(result -> getEdition(result).number())
+                .hasSize(2)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void editionThatRepeatsTheBaseIsNoConflict() {
         runPublisher(createPublisher(0, 1));
         runPublisher(createPublisher(1, 1));

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DatagramPacket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -33,14 +34,15 @@ class ProbeTimingTest {
     @Test
     void everyFrameOfABatchIsHandledWhenItsDatagramIsRead() throws Exception {
         CompletableFuture<Connection> receiver = new CompletableFuture<>();
-        CompletableFuture<Boolean> isClosedAfterRead = new CompletableFuture<>();
+        CompletableFuture<Integer> closingDatagramBytes = new CompletableFuture<>();
         ChannelHandler endlessBatch = new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
                 boolean wasOpen = receiver.isDone() && receiver.join().isOpen();
+                int datagramBytes = ((DatagramPacket) message).content().readableBytes();
                 context.fireChannelRead(message);
                 if (wasOpen && receiver.join().isClosed()) {
-                    isClosedAfterRead.complete(true);
+                    closingDatagramBytes.complete(datagramBytes);
                 }
             }
 
@@ -65,7 +67,8 @@ class ProbeTimingTest {
                                 .writeZero(700));
             });
 
-            assertThat(await(isClosedAfterRead)).isTrue();
+            // A later acknowledgement or keepalive is smaller than the malformed frame.
+            assertThat(await(closingDatagramBytes)).isGreaterThan(700);
         }
     }
 }

@@ -102,7 +102,7 @@ class TransferTest {
                 .map(TransferTest::measureRetriesPerSeek)
                 .summaryStatistics();
 
-        assertThat(retries.getAverage()).isGreaterThanOrEqualTo(4);
+        assertThat(retries.getMin()).isGreaterThanOrEqualTo(4);
         assertThat(retries.getMax()).isLessThanOrEqualTo(15);
     }
 

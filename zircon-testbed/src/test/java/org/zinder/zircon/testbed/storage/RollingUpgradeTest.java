@@ -179,6 +179,15 @@ class RollingUpgradeTest {
     }
 
     @Test
+    void oneOfTwoSeedsCanLeaveRightAfterMostNodesAreUpgraded() {
+        upgradeNodes(nodes.subList(0, 2), SETTLE_TIME);
+        upgradeNodes(nodes.subList(2, 18), Duration.ofSeconds(5));
+        nodes.get(0).stop();
+
+        assertOrdinaryWorkSucceeds();
+    }
+
+    @Test
     void lastNodesCanBeUpgradedAtOnce() {
         upgradeNodes(nodes.subList(0, 10), SETTLE_TIME);
         upgradeNodes(nodes.subList(10, 16), SETTLE_TIME);
