@@ -176,3 +176,24 @@ Each fix was reverted in the main sources, with its tests kept. All of these the
 | 6a9b54ff | All 4 of `ReplacedFileTest` |
 | be57b3b7 | `OlderIndexTest.rareWordIsFoundWithoutAScanOfTheDocuments`, and 2 cases of `FoldingAnalyzerTest` |
 | 0fb8196c | `ReplacedFileTest.onlyTheOwnerKeepsAccessIfTheAclIsUnreadable` |
+
+## Tests that changed between 24d54e16 and 76483ae1
+
+An independent reviewer, a model that wrote none of the changes, read each change to an existing test, and the net changes since dd1113b.
+
+| Changed test | Verdict |
+|---|---|
+| `ProbeTimingTest` accepted a close during any read | Looser and unjustified. Without `context.read()` in `ConnectionHandler`, the link closes at a later datagram of 30 bytes, which that form accepts. The datagram must now be large enough for the malformed frame, and that defect fails the test. |
+| `TransferTest`: the lower limit on a mean | Looser. Both original limits now apply to each of the five seeds, which give 4.6 to 6.5. |
+| `PublicationOutcomeTest.simultaneousEqualRequestsGetDifferentNumbers` was deleted in a revert | It passes, and is restored. |
+| `RollingUpgradeTest` forces the joining phase in its expected failure | Stricter. The original schedule passes, and is restored as an ordinary test. |
+| `SilentReplicaTest` replaces an expected failure of `NameTest` (617a6fee) | Justified: the old test assumed an acknowledgement. The new one fails with not-found without the fix. With it, 16 of 32 resolves succeed and the others get retry-later. It does not cover an omitted node that has a link to no holder. |
+| The testbed's insert timeout, 70 s instead of 60 | Looser, but the client raced with the node's own 60 s. The audit no longer shows [the stall](bug-insert-after-restart.md), which stays a known issue. Fetches keep 60 s. |
+| `Population` starts without the wait after an upgrade | Justified by reading: preloaded nodes are not upgraded ones, and [the wait is a recorded cost](bug-upgrade-with-larger-quotas.md). A run of `SimulationTest` with the wait did not finish in the review's time. |
+| `upgradeCausesNoDenialOfChunksOnDistantHolders`: one key instead of 2,000 | As strict. It blocks the handoff, starts the holders late and fetches for longer. The original form also passes. |
+| `LinuxNatTest` replaces the expected failure of a seed's second address in `QuicTransportTest` | Justified, since the fix is above the transport. Without root, no test covers the selection of the addresses. |
+| `OlderIndexTest.rareWordIsFoundWithoutAScanOfTheDocuments` is expected to fail, and `NameEndpointsTest` no longer requires 206 for one open range | Looser, as the costs of fixes for missed matches and mixed editions. |
+| `DefaultReaderTest` kills its reader before the last three commands, not after them (5d6c0af7) | Looser by reading: those commands can remove what the killed one left. The review found no recorded reason, and did not run the original order. |
+| The splits of `AuditTest` and `DenialEvidenceTest` | No assertion, limit or seed was lost. |
+| `SlowDownlinkTest`, `CongestionControllerTest`, `HistoryCheckerTest`, `PlainCurlTest` | Stricter. |
+| The others | As strict, or they follow a behavior that a fix changed on purpose. |
