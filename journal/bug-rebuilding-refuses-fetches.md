@@ -37,7 +37,8 @@ every insert succeeded with and without the lag. The slowest took 11 s instead o
 of 25 s. From 20 to 60 s after that partition began, 13 of 83 absent keys got retry-later, against 4 of 70.
 
 An independent test found that a 5 s outage of a node's own line started the whole period too, so a new volunteer behind a symmetric NAT was ready after
-70 s instead of 21. The lag now outlasts the silence only if a link times out (`RebuildingLagTest.lagEndsIfTheSilentMembersAnswerAgain`).
+70 s instead of 21. The lag now outlasts the silence only if a link times out (`RebuildingLagTest.lagEndsIfTheSilentMembersAnswerAgain`, which fails
+if a silence starts the period). [Recurring silences](bug-lag-stops-pushes.md) do not stop repair.
 
 That test also measured a cost, on 30 nodes. After a 20 s partition in halves, all were ready in 51 to 61 s instead of 29, and names were refused until 21 s
 after the heal instead of 6.

@@ -39,11 +39,15 @@ public final class Pusher {
     /** A sweep ends after this many consecutive batches without a push. */
     private static final int MAX_IDLE_BATCH_COUNT = 2;
 
+    /** A lag ends at most this many consecutive samples or their sweeps, since it may last or recur. */
+    private static final int MAX_SKIPPED_SAMPLE_COUNT = 2;
+
     private final RepairContext context;
     private final Uploader uploader;
     private final PossessionProofs proofs;
     private final OverloadThrottle throttle;
     private final Alarm sampleAlarm;
+    private int skippedSampleCount;
 
     public Pusher(RepairContext context, Uploader uploader) {
         this.context = context;
@@ -54,6 +58,7 @@ public final class Pusher {
     }
 
     public void scheduleSample() {
+        skippedSampleCount = 0;
         sampleAlarm.runWithin(SAMPLE_INTERVAL);
     }
 
@@ -75,8 +80,13 @@ public final class Pusher {
     /** Finds the holders of the first stored keys in {@code arc}, or else schedules the next sample. */
     private void compareBatch(Arc arc, Consumer<Batch> callback) {
         context.getStore().listKeys(arc, BATCH_SIZE, keys -> {
-            if (keys.isEmpty() || !context.views().isAuthoritative() || throttle.isDelaying()) {
+            if (keys.isEmpty() || !context.views().isAuthoritative()) {
                 scheduleSample();
+                return;
+            }
+            if (skippedSampleCount < MAX_SKIPPED_SAMPLE_COUNT && throttle.isDelaying()) {
+                skippedSampleCount++;
+                sampleAlarm.runWithin(SAMPLE_INTERVAL);
                 return;
             }
             NeighborView view = context.getView();

@@ -10,7 +10,7 @@ import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.model.Addressee;
 
 /** Shows a host what it would see if the node at one address forwarded its datagrams to another. */
-final class ForwardedDials {
+public final class ForwardedDials {
     private ForwardedDials() {}
 
     @SuppressWarnings("unchecked")
@@ -29,7 +29,7 @@ final class ForwardedDials {
         });
     }
 
-    static Host replaceTransport(Host host, InvocationHandler handler) {
+    public static Host replaceTransport(Host host, InvocationHandler handler) {
         Transport transport = createProxy(Transport.class, handler);
         return new Host(
                 host.scheduler(), host.random(), transport, host.cryptography(), host.chunkStore(), host.stateStore());

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ import org.zinder.zircon.core.model.StorageRange;
 import org.zinder.zircon.testbed.audit.ForwardingCryptography;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
+import org.zinder.zircon.testbed.protocol.ForwardedDials;
 import org.zinder.zircon.testbed.simulation.MemoryChunkStore;
 import org.zinder.zircon.testbed.simulation.SimulatedChunk;
 import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
@@ -113,27 +115,50 @@ class LyingNeighborTest {
     void keysAreRepairedAlthoughTheSelectedNodeNeverPulls() {
         try (Archive archive = new Archive(1, 20)) {
             archive.preloadChunks(50);
-            SimulatedNode liar = archive.network.getNodes().getLast();
-            liar.getChunkStore().wipeChunks();
-            liar.getChunkStore().setCapacityBytes(0);
-            liar.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
-                @Override
-                public Message onSend(Link link, Message message) {
-                    return message instanceof StorageNotice.Range
-                            ? new StorageNotice.Range(
-                                    new StorageRange(Extent.WHOLE_RING, StorageRange.UNLIMITED_RADIUS, true))
-                            : message;
-                }
-
-                @Override
-                public void onReceive(Link link, Message message, Link.Listener protocol) {
-                    protocol.onMessage(message);
-                }
-            }));
-            liar.restart();
+            installNodeThatNeverPulls(archive);
 
             assertThat(archive.runUntilReplicated(Duration.ofMinutes(10))).isTrue();
         }
+    }
+
+    @Test
+    void lastingLagOnlyDelaysTheRepairBesideANodeThatNeverPulls() {
+        AtomicLong lagNanos = new AtomicLong();
+        try (Archive archive = new Archive(
+                1,
+                20,
+                network -> network.setHostWrapper((_, host) -> ForwardedDials.replaceTransport(
+                        host,
+                        (_, method, arguments) -> method.getName().equals("getLagNanos")
+                                ? lagNanos.get()
+                                : method.invoke(host.transport(), arguments))))) {
+            archive.preloadChunks(50);
+            installNodeThatNeverPulls(archive);
+            lagNanos.set(Duration.ofMillis(60).toNanos());
+
+            assertThat(archive.runUntilReplicated(Duration.ofMinutes(30))).isTrue();
+        }
+    }
+
+    private static void installNodeThatNeverPulls(Archive archive) {
+        SimulatedNode liar = archive.network.getNodes().getLast();
+        liar.getChunkStore().wipeChunks();
+        liar.getChunkStore().setCapacityBytes(0);
+        liar.setHostWrapper(host -> HostTap.wrapHost(host, new Interceptor() {
+            @Override
+            public Message onSend(Link link, Message message) {
+                return message instanceof StorageNotice.Range
+                        ? new StorageNotice.Range(
+                                new StorageRange(Extent.WHOLE_RING, StorageRange.UNLIMITED_RADIUS, true))
+                        : message;
+            }
+
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                protocol.onMessage(message);
+            }
+        }));
+        liar.restart();
     }
 
     @Test
