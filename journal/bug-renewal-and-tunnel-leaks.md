@@ -6,5 +6,8 @@
   The timer of a delayed close added a tunnel to `TunnelPool.draining` even if it had broken meanwhile, and only a close removes one.
 - **Fix.** A finished renewal drops its old connection, and the timer skips a closed tunnel. There is no cost.
 - **Tests.** `LinkRenewalTest.replacedConnectionsBecomeUnreachable` and `TunnelRetentionTest`.
-- **A later check.** At 5974969f, a class histogram showed 8 channels for 3 links after 4 hours, twice. In a heap dump only the 3 open
-  ones were strongly reachable. Its 3 closed ones waited for a finalizer of Netty.
+- **A second cause.** At 5974969f, a class histogram showed 8 channels for 3 links after 4 hours, twice. In a heap dump only the 3 open
+  ones were strongly reachable. Its 3 closed ones waited for a finalizer of Netty, whose object refers to the channel through the TLS
+  engine's callback for the server name. `ServerNameCallback` clears that private field after the handshake, and the same run then had 3 channels.
+  The engine alone still waits for the finalizer. `--finalization=disabled` would also remove Netty's safeguard against leaks of native memory.
+  The test is `LinkRenewalTest.tlsEngineDoesNotRetainAReplacedChannel`, which also fails if Netty renames the field.

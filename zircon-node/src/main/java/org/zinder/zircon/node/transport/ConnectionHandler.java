@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.message.Message;
@@ -56,7 +57,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> imple
     public void channelActive(ChannelHandlerContext context) {
         QuicChannel channel = (QuicChannel) context.channel();
         try {
-            var session = Objects.requireNonNull(channel.sslEngine()).getSession();
+            SSLEngine engine = Objects.requireNonNull(channel.sslEngine());
+            ServerNameCallback.clearCallback(engine);
+            var session = engine.getSession();
             Member member = linkContext.trustManager().verify((X509Certificate) session.getPeerCertificates()[0]);
             linkContext.connections().admitMember(connection, member);
             if (!connection.isClosed()) {

@@ -7,6 +7,8 @@ import static org.zinder.zircon.node.transport.TestNetwork.take;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.quic.QuicChannel;
+import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,12 +17,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,6 +55,29 @@ class LinkRenewalTest {
         network.run(
                 () -> Stream.of(local, remote).forEach(end -> replaced.add(new WeakReference<>(end.getConnection()))));
 
+        waitUntilCollected(replaced);
+    }
+
+    /** Netty's finalizer keeps the engine until the next collection, as this test does for good. */
+    @Test
+    void tlsEngineDoesNotRetainAReplacedChannel() throws Exception {
+        connectNodes(_ -> true);
+        List<WeakReference<QuicChannel>> replaced = new ArrayList<>();
+        List<SSLEngine> engines = new ArrayList<>();
+        network.run(() -> Stream.of(local, remote).forEach(end -> {
+            QuicChannel channel = end.getConnection().getChannel();
+            replaced.add(new WeakReference<>(channel));
+            engines.add(Objects.requireNonNull(channel.sslEngine()));
+        }));
+
+        try {
+            waitUntilCollected(replaced);
+        } finally {
+            Reference.reachabilityFence(engines);
+        }
+    }
+
+    private void waitUntilCollected(List<? extends WeakReference<?>> replaced) throws Exception {
         long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
         while (!replaced.stream().allMatch(reference -> reference.refersTo(null))) {
             assertThat(deadlineNanos - System.nanoTime())
