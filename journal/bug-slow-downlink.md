@@ -11,4 +11,6 @@
   line alone needs 56 and 219 s, and 10.2 to 10.5 MB crossed it.
 - **Tests.** `CongestedLinkTest.senderDoesNotFloodASlowDownlink` and
   `SlowDownlinkTest.congestedDownlinkLimitsTheOpenFetchesAndDefersTheirTimeout`.
+- **A shared downlink.** `SharedDownlinkTest` puts six real transports on `reference` before one downlink of 1 Mbit/s. They sent 3.4 to 4.0 MB
+  to deliver 1 MB. Without the rate limit they had sent over 11 MB within 7 s (three runs each).
 - **Cost.** Two frame types and a feature bit. The reader still repeats requests until she has detected the congestion.
