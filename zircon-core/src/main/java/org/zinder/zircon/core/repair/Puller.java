@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.zinder.zircon.core.host.RepairPolicy;
+import org.zinder.zircon.core.host.Transport;
 import org.zinder.zircon.core.link.Neighbor;
 import org.zinder.zircon.core.link.OverloadThrottle;
 import org.zinder.zircon.core.message.Answer;
@@ -15,6 +16,7 @@ import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageQuery;
+import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.StampedChunk;
 import org.zinder.zircon.core.placement.NeighborView;
@@ -34,6 +36,9 @@ final class Puller {
     private static final Duration BASE_TIMEOUT = Duration.ofSeconds(15);
     /** A pull may wait behind others at the source, and then behind fetches on its uplink. */
     private static final int TIMEOUT_IN_UPLOADS = 6;
+
+    /** Open pulls share the downlink. With more than it delivers in this time, the slowest would time out. */
+    private static final long PULL_WINDOW_SECONDS = 3;
 
     private static final long MIN_BUSY_DELAY_NANOS = Duration.ofMillis(500).toNanos();
     private static final long FAILURE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -107,7 +112,7 @@ final class Puller {
     }
 
     void dispatchTasks() {
-        while (!tasks.isEmpty() && openPulls.size() < (paced ? MAX_OPEN_PULLS : NAIVE_MAX_OPEN_PULLS)) {
+        while (!tasks.isEmpty() && openPulls.size() < (paced ? computeMaxOpenPulls() : NAIVE_MAX_OPEN_PULLS)) {
             if (!checkSpace(tasks.getFirst())) {
                 return;
             }
@@ -123,6 +128,16 @@ final class Puller {
         if (tasks.isEmpty() && openPulls.isEmpty() && (incomplete || omittedTaskCount > 0)) {
             listener.onPlanExhausted(omittedTaskCount == 0);
         }
+    }
+
+    /** The minimum keeps one silent source from blocking all pulls. */
+    private int computeMaxOpenPulls() {
+        Transport transport = context.host().transport();
+        int bytesPerSecond = Math.min(
+                transport.getUplinkBytesPerSecond(),
+                transport.getCongestedDownlinkBytesPerSecond().orElse(Integer.MAX_VALUE));
+        return Math.clamp(
+                PULL_WINDOW_SECONDS * bytesPerSecond / Chunk.SIZE_BYTES, MAX_OPEN_PULLS_PER_SOURCE + 1, MAX_OPEN_PULLS);
     }
 
     /** Whether the copy of {@code task} fits the store together with those of the open pulls. */

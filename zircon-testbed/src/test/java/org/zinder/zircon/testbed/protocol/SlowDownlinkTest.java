@@ -11,16 +11,26 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinder.zircon.core.client.ChunkSession;
 import org.zinder.zircon.core.client.InsertResult;
+import org.zinder.zircon.core.host.Host;
+import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.message.FetchResult;
+import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.StorageAnswer;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.ChunkKey;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.testbed.audit.HostTap;
+import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.impairment.NatKind;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
 import org.zinder.zircon.testbed.impairment.NodeConditions;
 import org.zinder.zircon.testbed.simulation.PartitionDirection;
+import org.zinder.zircon.testbed.simulation.SimulatedChunk;
+import org.zinder.zircon.testbed.simulation.SimulatedCryptography;
 import org.zinder.zircon.testbed.simulation.SimulatedNetwork;
 import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
@@ -55,11 +65,7 @@ class SlowDownlinkTest {
                     Networks.saveChunks(network, network.getNodes().getLast(), 30);
             AtomicReference<OptionalInt> downlink = new AtomicReference<>(OptionalInt.empty());
             SimulatedNode reader = network.createNode(Role.READER);
-            reader.setHostWrapper(host -> ForwardedDials.replaceTransport(
-                    host,
-                    (_, method, arguments) -> method.getName().equals("getCongestedDownlinkBytesPerSecond")
-                            ? downlink.get()
-                            : method.invoke(host.transport(), arguments)));
+            reader.setHostWrapper(host -> stubCongestedDownlink(host, downlink));
             reader.start();
             network.runUntil(() -> Networks.getStatus(reader).tunnelCount() >= 8, Networks.JOIN_TIMEOUT);
 
@@ -162,6 +168,70 @@ class SlowDownlinkTest {
 
             assertThat(results).hasSize(150).containsOnly(InsertResult.SAVED);
         }
+    }
+
+    /** A node on a line of 256 kbit/s measures a tenth too much, and assumes the default rate until then. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void pullsDoNotTimeOutAtTheVolunteersOwnDownlink(boolean isUplinkMeasured) {
+        try (SimulatedNetwork network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 16)) {
+            List<SimulatedNode> holders = List.copyOf(network.getNodes());
+            SimulatedNode volunteer = network.createNode(
+                    Role.VOLUNTEER,
+                    new NodeConditions(0, 0, isUplinkMeasured ? 38_000 : 2_500_000, 32_000, 0.01, 1, NatKind.NONE));
+            AtomicReference<OptionalInt> downlink = new AtomicReference<>(OptionalInt.empty());
+            volunteer.setHostWrapper(host -> stubCongestedDownlink(queueCopies(host), downlink));
+            volunteer.start();
+            network.runFor(Duration.ofMinutes(1));
+
+            downlink.set(isUplinkMeasured ? OptionalInt.empty() : OptionalInt.of(32_000));
+            // Keys with one copy bypass the slow start of repair.
+            for (int index = 0; index < 1_000; index++) {
+                holders.get(index % holders.size())
+                        .getChunkStore()
+                        .putChunk(SimulatedCryptography.stampChunk(SimulatedChunk.createRandom(network.getRandom())));
+            }
+            volunteer.restart();
+            network.runFor(Duration.ofMinutes(5));
+
+            assertThat(Networks.getStatus(volunteer).counters())
+                    .containsEntry("repair_pull_failures", 0L)
+                    .hasEntrySatisfying(
+                            "repaired_chunks", count -> assertThat(count).isGreaterThan(40));
+        }
+    }
+
+    /** The simulated transport detects no congestion. */
+    private static Host stubCongestedDownlink(Host host, AtomicReference<OptionalInt> downlink) {
+        return ForwardedDials.replaceTransport(
+                host,
+                (_, method, arguments) -> method.getName().equals("getCongestedDownlinkBytesPerSecond")
+                        ? downlink.get()
+                        : method.invoke(host.transport(), arguments));
+    }
+
+    /** The simulator charges no copy to a downlink. With its headers, one takes 1.1 s at 256 kbit/s. */
+    private static Host queueCopies(Host host) {
+        return HostTap.wrapHost(host, new Interceptor() {
+            private long busyUntilNanos;
+
+            @Override
+            public Message onSend(Link link, Message message) {
+                return message;
+            }
+
+            @Override
+            public void onReceive(Link link, Message message, Link.Listener protocol) {
+                if (message instanceof Message.Response response && response.answer() instanceof StorageAnswer.Copy) {
+                    long nowNanos = host.scheduler().getNanoTime();
+                    busyUntilNanos = Math.max(busyUntilNanos, nowNanos)
+                            + Duration.ofMillis(1_100).toNanos();
+                    host.scheduler().schedule(busyUntilNanos - nowNanos, () -> protocol.onMessage(message));
+                } else {
+                    protocol.onMessage(message);
+                }
+            }
+        });
     }
 
     private static List<InsertResult> startInsertsOnSlowLink(SimulatedNetwork network, int chunkCount) {
