@@ -8,9 +8,10 @@ and acknowledged editions. So did a reinstalled seed and 13 new nodes that reach
 **Cause.** A node founded again as soon as it had the bulletin, and invites carried that to nodes for which the operator had not meant it.
 
 **Fix.** The right to found starts at the node that gets `zircon announce`, and travels only in the epochs of the quorum notices.
+A second independent test announced a later revocation on both sides, as the manual says, and the cut-off side founded again. So only the announcement of the very bulletin that states the count has that effect.
 
-**Cost.** A network whose first invites hold a bulletin starts only with an announcement. A node forgets an announcement that it has not passed on when it stops without a ring position.
+**Cost.** A network whose first invites hold a bulletin starts only with an announcement. A count must be stated again if a later bulletin was announced in its place. A node forgets an announcement that it has not passed on when it stops without a ring position.
 
 **Limit.** By reading, a lying member that has the bulletin can claim its announcement on a cut-off side.
 
-**Tests.** `StatedNodeCountTest.invitesWithANodeCountFoundNoSecondNetwork`. Two more tests there show that an announcement at a reader, or in a new network, takes effect.
+**Tests.** `StatedNodeCountTest.invitesWithANodeCountFoundNoSecondNetwork` and `announcementOfALaterBulletin…`. Two more tests there show that an announcement at a reader, or in a new network, takes effect.

@@ -193,7 +193,7 @@ An independent reviewer, a model that wrote none of the changes, read each chang
 | `upgradeCausesNoDenialOfChunksOnDistantHolders`: one key instead of 2,000 | As strict. It blocks the handoff, starts the holders late and fetches for longer. The original form also passes. |
 | `LinuxNatTest` replaces the expected failure of a seed's second address in `QuicTransportTest` | Justified, since the fix is above the transport. Without root, no test covers the selection of the addresses. |
 | `OlderIndexTest.rareWordIsFoundWithoutAScanOfTheDocuments` is expected to fail, and `NameEndpointsTest` no longer requires 206 for one open range | Looser, as the costs of fixes for missed matches and mixed editions. |
-| `DefaultReaderTest` kills its reader before the last three commands, not after them (5d6c0af7) | Looser by reading: those commands can remove what the killed one left. The review found no recorded reason, and did not run the original order. |
+| `DefaultReaderTest` kills its reader before the last three commands, not after them (5d6c0af7) | Looser by reading: those commands can remove what the killed one left. A command that is killed during a save leaves a copy of its state, which only a later one can delete. The review did not run the original order. |
 | The splits of `AuditTest` and `DenialEvidenceTest` | No assertion, limit or seed was lost. |
 | `SlowDownlinkTest`, `CongestionControllerTest`, `HistoryCheckerTest`, `PlainCurlTest` | Stricter. |
 | The others | As strict, or they follow a behavior that a fix changed on purpose. |

@@ -158,8 +158,11 @@ final class Quorum {
         update();
     }
 
-    /** The operator has handed the current bulletin to this node. */
+    /** The operator has handed the current bulletin to this node. One that only inherits a count may go to every side. */
     void onBulletinAnnounced() {
+        if (statedEpoch != bulletinSequence) {
+            return;
+        }
         announcedEpoch = statedEpoch;
         update();
         List.copyOf(peers.getPeers()).forEach(this::onPeerChanged);

@@ -62,6 +62,25 @@ class StatedNodeCountTest {
         }
     }
 
+    @Test
+    void announcementOfALaterBulletinDoesNotAnnounceTheNodeCount() {
+        try (Archive archive = createArchive(20)) {
+            SimulatedNetwork network = archive.network;
+            List<SimulatedNode> added = createNodes(network, 14);
+            List<SimulatedNode> cutOff = new ArrayList<>(network.getNodes().subList(0, 4));
+            cutOff.addAll(added);
+            network.partition(cutOff, PartitionDirection.BOTH);
+            network.runFor(SETTLE_TIME);
+            Opaque bulletin = SimulatedCryptography.signBulletin(
+                    Bulletin.INITIAL.createSuccessor().withNodeCount(20).createSuccessor());
+            cutOff.getFirst().getProtocolNode().announceBulletin(bulletin);
+            startWithBulletin(added, bulletin);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(archive.insertChunk(added.getFirst())).isFalse();
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"READER", "PUBLISHER"})
     void announcementAtANewNodeRestoresTheNetwork(Role role) {
