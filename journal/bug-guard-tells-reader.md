@@ -30,8 +30,9 @@ takes 3.5 MB/s, which each node would have to send all the time: 300 GB a day, a
 
 The guess from the handshake's timing, whose limit is 60%, was 62.3% of 345 trials on `mixed` at 200 nodes, with and without
 the fix, and 56.9% of 1,810 at 1,000 nodes. The audit measures it on an idle network. With the patch's decoys running, it was
-86.8%. `audit origin` now reports that figure during downloads too (`OriginAuditTest.handshakeTimingDuringDownloads…`, expected to fail). An owner
-closes a used tunnel as soon as its replacement exists. Delaying that close was not built, because the count and the download itself reveal the owner anyway.
+86.8%. `audit origin` now reports that figure during downloads too. An owner closed a used tunnel as soon as its replacement existed. It now delays that close by up to
+3 minutes, as for an unused one. On `mixed` at 1,000 nodes the guess fell from 81.0% to 55.2%, of about 5,900 trials
+(`OriginAuditTest.handshakeTimingDuringDownloads…`). A node delays at most 12 closes, so several files in a row still show the owner, as do the count and the download itself.
 
 The 51% to 52% of cache timing are within their limit of 55%. A hit replays the first fetch's latency, including a wait at the holder
 (`PathCacheTest.hitDoesNotShowThatTheFirstFetchWaitedInAQueue`, expected to fail). Only a fetch from the holder shows the present latency, and the cache

@@ -15,6 +15,6 @@ only the client has its instance of a key, and the check follows that.
 **Test.** `FetchTraceTest.queryThatAReaderSendsOutsideHerTunnelsIsLinked`, `probeThatARingNodeSendsForItsOwnFetchIsLinked` and
 `probeOfTheStoredKeyByTheFetchingNodeIsNotLinked`.
 
-**Open.** `AuditTest` still adds the sampling error to the limit,
+**Open.** `AuditTest` enforces the limits of `readers`, `counting`, `exit` and `cache`. The two tests of `origin` still add the sampling error to its limits,
 because even 500 downloads, which take 3 minutes, did not separate 68% from 70%. Only `zircon audit` enforces the limit
-itself.
+itself. One network of 1,000 nodes takes about 17 minutes, and two did not separate the handshake's 58.2% from 60%.

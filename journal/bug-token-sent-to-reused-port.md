@@ -22,3 +22,4 @@ limit, and cannot be created on a full disk.
 (`programOnTheNodesFormerPortGetsNoToken` in `DocumentedCurlTest` and `KnownIssuesBrowserTest`, expected to fail).
 A separate challenge before each request was not
 built, because a relay to the restarted node passes it. A reload would also run the other program's script in the page's origin.
+The page now [discards its session](bug-sign-out-misses-other-ports.md) after two refused connections, so the other program must take the port before that.

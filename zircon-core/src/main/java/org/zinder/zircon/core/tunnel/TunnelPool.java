@@ -219,7 +219,7 @@ public final class TunnelPool {
         while (!expired.isEmpty() && (countUsable() > TARGET_COUNT || active.size() >= MAX_COUNT)) {
             Tunnel tunnel = expired.removeFirst();
             active.remove(tunnel);
-            if (tunnel.owner == null && delayedCloseCount < MAX_DELAYED_CLOSE_COUNT) {
+            if (delayedCloseCount < MAX_DELAYED_CLOSE_COUNT) {
                 closeLater(tunnel);
             } else {
                 draining.add(tunnel);
@@ -227,10 +227,7 @@ public final class TunnelPool {
         }
     }
 
-    /**
-     * A close right after the replacement's handshake would show the guard that its neighbor owns both. A tunnel that
-     * carried a file needs no delay, since the timing of its requests has shown that already.
-     */
+    /** A close right after the replacement's handshake would show the guard that its neighbor owns both. */
     private void closeLater(Tunnel tunnel) {
         delayedCloseCount++;
         host.scheduler().schedule(host.random().nextLong(MAX_CLOSE_DELAY.toNanos()), () -> {

@@ -53,17 +53,15 @@ class OriginAuditTest {
                 .satisfies(finding -> assertThat(finding.measured().value()).isLessThan(0.7));
     }
 
+    /** The bound is that of the idle network above. A close right after the replacement's handshake gives 87%. */
     @Test
-    @ExpectedToFail(
-            value = "an owner closes a used tunnel as soon as its replacement exists",
-            withExceptions = AssertionError.class)
     void handshakeTimingDuringDownloadsDoesNotRevealTheOwner() throws Exception {
         Finding finding = getOriginFindings().stream()
                 .filter(candidate -> candidate.description().endsWith("during downloads"))
                 .findFirst()
                 .orElseThrow();
 
-        assertThat(finding.measured().value()).isLessThanOrEqualTo(0.6);
+        assertThat(finding.measured().value()).isLessThan(0.7);
     }
 
     private static List<Finding> getOriginFindings() throws Exception {
