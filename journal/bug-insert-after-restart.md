@@ -10,6 +10,8 @@
   client gave up at the same 60 s as the node, and so never saw its retry-later. It now waits 70 s and retries, so the audit no longer
   shows the stall. Still open: rejoining is as slow as before, and a node with fewer than two results advertises the default.
   Saving the estimate across restarts was not tried.
+- **Result.** None of 24 later audits on 6 cores ended with that message. Two at a time, 4 of 6 passed within a limit of 190 s (974b5b3a). Six at a time, 5 of 18
+  did, shortly before that commit. The others were still running. On `reference`, none of 18 had a timeout.
 - **Tests.** `UplinkMeasurementTest.congestionKeepsTheFirstSamplesAndReplacesTheDefaultWithTheirMedian`.
   `congestedNodeWithoutAnyReportAdvertisesLessThanTheDefault` is expected to fail.
 - **Cost.** Two low results can slow a congested, starting node until more arrive.

@@ -28,7 +28,20 @@ when three members are silent. These are single runs on 6 busy cores, of `refere
 | A lag of 60 ms for 45 s, which ends over another 45 s | 100 | 100%, and also in the next 40 s |
 | The same, started only by members other than readers (adopted) | 150 | 100% |
 
-Nothing is shown at 300 nodes, which saturate 6 cores. 5974969f served 58% there. The fix served 21%, while 300 more nodes started on those cores.
+**Still open at 300 nodes** with 1,000 chunks. They saturate 6 cores, on which 5974969f served 58%. On 16 cores, the rebuilding rules of 27c40543 served 79.9%,
+and 100% without the fault (one run each). The queue passes 14.4 MB/s, and the load used 5.4.
+
+| Seconds after the fault | Sent | Dials a second | Fetches within 5 s |
+|---|---|---|---|
+| 0 to 10 | 8.9 MB/s | 25 | 100% |
+| 10 to 20 | 12.5 MB/s | 102 | 99.3% |
+| 20 to 30 | 20.2 MB/s | 78 | 41% |
+| 30 to 40 | 23.4 MB/s | 29 | 48% |
+| 40 to 50 | 12.8 MB/s | 28 | 99.3% |
+| 50 to 60 | 9.1 MB/s | 66 | 100% |
+
+The drops began at the peak of the dials, and retries then doubled the routed fetches. A higher assumed lag would spread the dials further. I did not try it,
+because it would also delay the recovery from every partition.
 
 **Test.** `RebuildingLagTest`.
 

@@ -27,3 +27,24 @@ attributed to one change. It precedes [the faster increase of a low limit](bug-r
 On `reference` the median document is about 0.2 s slower, although the ranges overlap. The slowest is about 1 s slower, and those
 ranges do not overlap. I did not find the cause. The VM's processors also waited longer for their host in the runs of b0ae27b:
 22 to 55 s against 15 to 19. On `mixed` the differences are within the noise. No document failed.
+
+## The same comparison at a9a8d084
+
+The method is unchanged. a9a8d084 has all fixes for congestion except [the limit on pulls](bug-pulls-flood-slow-line.md), which starts below the uplinks of these profiles.
+
+| Profile | Measure | Samples per run | dd1113b | a9a8d084 |
+|---|---|---|---|---|
+| `reference` | 7 MB document, p50 | 42 | 1.95, 2.09, 1.88 s | 2.12, 2.06, 2.08 s |
+| | p95 | 42 | 2.49, 3.35, 2.71 s | 3.25, 2.86, 2.79 s |
+| | Slowest | 42 | 2.89, 3.68, 3.50 s | 3.43, 2.98, 2.84 s |
+| | Chunk, p50 | 180 | 386, 393, 389 ms | 391, 388, 385 ms |
+| `mixed` | 7 MB document, p50 | 18 | 3.80, 4.37, 5.00 s | 5.21, 4.41, 3.82 s |
+| | Slowest | 18 | 9.1, 10.6, 11.3 s | 11.4, 9.7, 10.6 s |
+| | Chunk, p50 | 180 | 906, 926, 1,007 ms | 926, 870, 745 ms |
+| | Chunks refused | 180 | 0, 0, 2 | 1, 0, 1 |
+| | Preload of 21 MB | 1 | 23, 17, 68 s | 27, 114, 87 s |
+| Both | CPU time of the whole run | 1 | 1,396, 1,289, 1,302 s | 1,504, 1,490, 1,336 s |
+
+On `reference` the median document is about 0.1 s slower, and the ranges overlap. The difference in the slowest did not recur. No document failed.
+The preload on `mixed` takes either about 20 s or over a minute. Over both comparisons it was slow in 3 of 6 runs of dd1113b and 2 of 6 of the later
+commits, which had the two slowest. I did not find the cause.
