@@ -9,6 +9,7 @@ bulletin reported a replaced stamp key, and the revoked publisher still publishe
 
 **Fix.** The authority keeps a second copy, `signed-bulletin`, and merges the two as a node would.
 
-**Cost.** If they diverge, it mints no invite until it has signed a bulletin. A backup of an earlier release needs [one more step](../docs/operating-a-network.md#backups).
+**Cost.** If they diverge, new invites hold the node's bulletin until the next is signed. A first version refused to mint then, which stopped the steps of the manual.
+A backup of an earlier release needs [one more step](../docs/operating-a-network.md#backups).
 
 **Test.** `AuthorityRecoveryTest.nodesBulletinUndoesNoUnannouncedRevocation`. Tests that imitated a restore by replacing `bulletin` now replace both files.

@@ -70,6 +70,16 @@ public final class Authority {
 
     /** Throws {@link InvalidIdentityException} unless {@code directory} holds an intact authority. */
     public static Authority load(Path directory) throws IOException {
+        return load(directory, List.of(BULLETIN_FILE_NAME, SIGNED_BULLETIN_FILE_NAME));
+    }
+
+    /** An invite holds one bulletin. Until the authority's own is merged with one that was copied from a node, that is the node's. */
+    static Authority loadForMinting(Path directory) throws IOException {
+        Authority merged = load(directory);
+        return merged.bulletins.hasConflict() ? load(directory, List.of(BULLETIN_FILE_NAME)) : merged;
+    }
+
+    private static Authority load(Path directory, List<String> bulletinFileNames) throws IOException {
         Authority initial = Armor.AUTHORITY.read(
                 new AuthorityDirectory(directory).requireKeyFile(),
                 buffer -> new Authority(
@@ -80,7 +90,8 @@ public final class Authority {
                         new AuthorityDirectory(directory),
                         BulletinSet.EMPTY));
         BulletinSet merged = BulletinSet.EMPTY;
-        for (Path file : List.of(directory.resolve(BULLETIN_FILE_NAME), directory.resolve(SIGNED_BULLETIN_FILE_NAME))) {
+        for (String fileName : bulletinFileNames) {
+            Path file = directory.resolve(fileName);
             if (SmallFiles.isPresent(file)) {
                 merged = merged.mergeWith(Armor.BULLETIN.read(
                         file, buffer -> initial.network.verifyBulletins(BulletinFile.readPayload(buffer))));

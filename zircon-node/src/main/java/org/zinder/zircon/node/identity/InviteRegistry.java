@@ -76,10 +76,9 @@ public final class InviteRegistry {
 
     private List<Path> writeInvites(Role role, int count, String label, @Nullable FileLink homeLink)
             throws IOException {
-        Authority authority = Authority.load(directory);
-        SeedInvites seedInvites = new SeedInvites(authority, directory);
-        seedInvites.renameOutdatedFiles();
-        byte[] seedIdentities = seedInvites.readIdentities();
+        new SeedInvites(Authority.load(directory), directory).renameOutdatedFiles();
+        Authority authority = Authority.loadForMinting(directory);
+        byte[] seedIdentities = new SeedInvites(authority, directory).readIdentities();
         List<Invite> invites = authority.mintInvites(role, count);
         addEntries(invites.stream()
                 .map(invite -> createEntry(invite, label.strip()))

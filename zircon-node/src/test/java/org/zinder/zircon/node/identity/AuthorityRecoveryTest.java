@@ -81,6 +81,7 @@ class AuthorityRecoveryTest {
         restoreBulletin(backup);
         revokeInvites(List.of(leaked));
         BulletinFile.write(bulletinFile, ofNode.encoded());
+        Path mintedBeforeMerge = createPublisher();
 
         SignedBulletin next = issueBulletin(NO_CHANGES).bulletin();
 
@@ -88,6 +89,8 @@ class AuthorityRecoveryTest {
                 .isTrue();
         assertThat(Authority.load(directory).hasCurrentStampKey(Invite.read(leaked)))
                 .isFalse();
+        assertThat(Authority.load(directory).hasCurrentStampKey(Invite.read(mintedBeforeMerge)))
+                .isTrue();
         assertThat(BulletinSet.of(ofNode).mergeWith(BulletinSet.of(next)).listBulletins())
                 .containsExactly(next);
     }

@@ -146,6 +146,26 @@ class RetiredStampTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a reconciliation lists at most 8,192 keys of a sole holder, and these are never pulled",
+            withExceptions = AssertionError.class)
+    void nodeSyncsBesideAHolderOfManyLastCopiesWithoutProofs() {
+        try (Archive archive = new Archive(16, 16)) {
+            replaceStampKey(archive);
+            SimulatedNode holder = archive.network.getNodes().getFirst();
+            for (int count = 0; count < 14_000; count++) {
+                holder.getChunkStore().putChunk(SimulatedCryptography.stampChunk(archive.createChunk()));
+            }
+            SimulatedNode node = archive.network.getNodes().getLast();
+
+            node.restart();
+            archive.network.runFor(Duration.ofMinutes(10));
+
+            assertThat(node.getProtocolNode().getStatus().storage().synced()).isTrue();
+        }
+    }
+
     /** No sweep runs between the pull and the second loss. */
     @Test
     void pulledCopyIsRepairedWhenItBecomesTheLast() {
