@@ -115,6 +115,9 @@ public final class ProtocolNode {
         if (initialState.bulletin() instanceof Opaque saved) {
             bulletins.offerBulletin(saved);
         }
+        if (initialState.confined() && !initialState.guards().isEmpty()) {
+            client.assumeRequestBeforeStart();
+        }
         ring.start(initialState, sharedSeed);
         tunnels.start(initialState.guards(), savedSizeHistory.peak());
         if (peers.getSelf().role() != Role.READER && initialState.isColorCommitted() && !initialState.confined()) {

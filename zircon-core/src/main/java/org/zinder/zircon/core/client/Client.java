@@ -22,6 +22,7 @@ public final class Client {
     private final Tunnels tunnels;
     private final Session sharedSession;
     private long recentRequestUntilNanos;
+    private boolean hasRequestBeforeStart;
 
     public Client(Host host, Tunnels tunnels, Member self, int replicaCount, Counters counters) {
         this.host = host;
@@ -51,7 +52,14 @@ public final class Client {
     }
 
     public boolean hasRecentRequest() {
-        return pool.hasEverBuiltTunnel() && host.scheduler().getNanoTime() < recentRequestUntilNanos;
+        return (hasRequestBeforeStart || pool.hasEverBuiltTunnel())
+                && host.scheduler().getNanoTime() < recentRequestUntilNanos;
+    }
+
+    /** Counts the start as a request. The time of the previous process's last request is not saved ({@code no-traces}). */
+    public void assumeRequestBeforeStart() {
+        hasRequestBeforeStart = true;
+        recordRequest();
     }
 
     void recordRequest() {

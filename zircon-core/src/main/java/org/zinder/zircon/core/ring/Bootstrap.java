@@ -219,7 +219,7 @@ final class Bootstrap {
         if (peers.isOnRing() || seeds.hasAddedSeeds()) {
             return seeds.listAddresses();
         }
-        List<InetSocketAddress> ofOwnColor = seeds.listAddresses(peers.getSelf().color());
+        List<InetSocketAddress> ofOwnColor = volunteerColor.listOwnSeedAddresses();
         boolean dialsOwnColorOnly = volunteerColor.isJoiningWithinColor()
                 ? volunteerColor.isLimitedToOwnSeeds() || !haveOwnSeedsFailed()
                 : failedSeeds.isEmpty() && ofOwnColor.size() >= MIN_OWN_COLOR_SEED_COUNT;
@@ -227,7 +227,7 @@ final class Bootstrap {
     }
 
     private boolean haveOwnSeedsFailed() {
-        return failedSeeds.containsAll(seeds.listAddresses(peers.getSelf().color()))
+        return failedSeeds.containsAll(volunteerColor.listOwnSeedAddresses())
                 || host.scheduler().getNanoTime() - startedAtNanos > OWN_SEEDS_TIMEOUT.toNanos();
     }
 

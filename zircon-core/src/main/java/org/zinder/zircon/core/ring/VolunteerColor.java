@@ -1,5 +1,6 @@
 package org.zinder.zircon.core.ring;
 
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,15 @@ final class VolunteerColor {
     @Nullable
     Seed getEntrySeed() {
         return entrySeed;
+    }
+
+    /** Lists the seeds of the present color. If it has none, the node through which the user has read takes their place. */
+    List<InetSocketAddress> listOwnSeedAddresses() {
+        Color color = peers.getSelf().color();
+        List<InetSocketAddress> listed = seeds.listAddresses(color);
+        return listed.isEmpty() && entrySeed != null && entrySeed.hasColor(color)
+                ? List.of(entrySeed.address())
+                : listed;
     }
 
     /** Whether the volunteer has never had a ring position, and so takes its seeds and testers from one color. */

@@ -24,6 +24,7 @@ final class SharedSignOut implements AutoCloseable {
     private final Runnable signOutListener;
     private @Nullable Path file;
     private Optional<String> lastId = Optional.empty();
+    private boolean announcementPending;
     private volatile boolean closed;
 
     /** {@code signOutListener} runs after each sign-out at another node. */
@@ -38,7 +39,7 @@ final class SharedSignOut implements AutoCloseable {
         Thread.ofPlatform().daemon().name("zircon-sign-out").start(() -> pollFile(sharedFile));
     }
 
-    /** Does nothing before {@link #watchFile}. */
+    /** Does nothing before {@link #watchFile}. Each poll repeats a failed write. */
     synchronized void announceSignOut() {
         if (file == null) {
             return;
@@ -48,8 +49,12 @@ final class SharedSignOut implements AutoCloseable {
             PrivateFiles.createDirectories(Objects.requireNonNull(file.getParent()));
             PrivateFiles.replace(file, id.getBytes(UTF_8));
             lastId = Optional.of(id);
+            announcementPending = false;
         } catch (IOException exception) {
-            LOG.warn("Cannot write {}, so this user's other nodes stay signed in: {}", file, exception.toString());
+            if (!announcementPending) {
+                LOG.warn("This user's other nodes stay signed in until {} is writable: {}", file, exception.toString());
+            }
+            announcementPending = true;
         }
     }
 
@@ -74,6 +79,9 @@ final class SharedSignOut implements AutoCloseable {
         if (id.isPresent() && !id.equals(lastId)) {
             lastId = id;
             signOutListener.run();
+        }
+        if (announcementPending) {
+            announceSignOut();
         }
     }
 

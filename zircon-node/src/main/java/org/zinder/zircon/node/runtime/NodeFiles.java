@@ -81,6 +81,8 @@ record NodeFiles(
                 : openSharedColor(readerStateDirectory, directory.getInvite(), resources);
         if (sharedColor != null && directory.getInvite().getMember().role() == Role.READER) {
             initialState = sharedColor.adoptColor(initialState);
+        } else if (sharedColor != null) {
+            sharedColor.checkVolunteerStart(initialState);
         }
         FileStateStore.StateWriter writer = state -> {
             if (sharedColor != null) {
@@ -143,9 +145,7 @@ record NodeFiles(
 
     private static SharedColor openSharedColor(Path directory, Invite invite, ResourceStack resources) {
         SharedColor sharedColor = resources.push(new SharedColor(directory, invite));
-        if (invite.getMember().role() == Role.READER) {
-            sharedColor.importColor(new DataDirectory(DataDirectory.getDefaultPath()));
-        }
+        sharedColor.importColor(new DataDirectory(DataDirectory.getDefaultPath()));
         return sharedColor;
     }
 

@@ -4,8 +4,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -86,7 +88,17 @@ final class SharedColor implements Closeable {
         return shared != null && shared.pendingSeed() != null ? shared : ownState;
     }
 
-    /** A reader who took an unreadable record for an absent one could select a second color. */
+    /**
+     * Refuses a volunteer without a color in {@code ownState} if the record's directory exists and the record is unreadable.
+     * A service account may be unable to read its whole home directory, which must not stop a volunteer.
+     */
+    void checkVolunteerStart(@Nullable SavedState ownState) throws IOException {
+        if ((ownState == null || !ownState.isColorCommitted()) && Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {
+            requireReadableRecord();
+        }
+    }
+
+    /** A node that took an unreadable record for an absent one could select a second color. */
     private void requireReadableRecord() throws IOException {
         try {
             var _ = FileStateStore.readStateIfPresent(file);
@@ -121,7 +133,9 @@ final class SharedColor implements Closeable {
                 if (other.getMember().role() == Role.READER
                         && SharedStateFile.resolveFile(directory, other, ".json")
                                 .equals(file)) {
-                    recordState(FileStateStore.readState(dataDirectory.getStateFile()));
+                    try (SharedColor reader = new SharedColor(directory, other)) {
+                        reader.recordState(FileStateStore.readState(dataDirectory.getStateFile()));
+                    }
                 }
             }
         } catch (IOException | IllegalArgumentException exception) {
@@ -211,7 +225,10 @@ final class SharedColor implements Closeable {
     }
 
     private static Seed createGuardSeed(SavedState state) {
-        Contact guard = state.guards().getFirst().contact();
+        Contact guard = state.guards().stream()
+                .map(StateStore.SavedGuard::contact)
+                .min(Comparator.comparing(Contact::needsHolePunch))
+                .orElseThrow();
         return new Seed(guard.address(), new Seed.Identity(guard.id(), state.color()));
     }
 
@@ -232,7 +249,7 @@ final class SharedColor implements Closeable {
 
     /**
      * Returns null if the file needs no change. A reader's guards stay in her data directory, which may be encrypted. A
-     * volunteer without an entry seed may have a color without seeds, so other readers join through its guards.
+     * volunteer may have a color without a running seed, so other readers join through its guards.
      */
     private @Nullable SavedState createUpdate(SavedState state) throws IOException {
         boolean required = readCommittedState() instanceof SavedState shared
@@ -240,7 +257,8 @@ final class SharedColor implements Closeable {
                 : state.entrySeed() != null
                         || state.pendingSeed() != null
                         || !state.guards().isEmpty();
-        List<StateStore.SavedGuard> guards = state.entrySeed() == null ? state.guards() : List.of();
+        List<StateStore.SavedGuard> guards =
+                state.confined() || state.entrySeed() == null ? listActiveGuards(state) : List.of();
         return required
                 ? new SavedState(
                         state.color(),
@@ -265,11 +283,18 @@ final class SharedColor implements Closeable {
         }
         // A volunteer keeps its guards current until a command uses the file, which adds a size history.
         return state.confined()
-                && state.entrySeed() == null
+                && (state.entrySeed() == null || state.entrySeed().equals(shared.entrySeed()))
                 && shared.color() == state.color()
                 && shared.sizeHistory().equals(SizeHistory.UNKNOWN)
-                && !state.guards().isEmpty()
-                && !shared.guards().equals(state.guards());
+                && !listActiveGuards(state).isEmpty()
+                && !shared.guards().equals(listActiveGuards(state));
+    }
+
+    /** Omits the sample that a volunteer keeps for its other color. */
+    private static List<StateStore.SavedGuard> listActiveGuards(SavedState state) {
+        return state.guards().stream()
+                .filter(guard -> guard.contact().color() == state.color())
+                .toList();
     }
 
     private @Nullable SavedState readCommittedState() throws IOException {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.model.Color;
@@ -197,6 +198,66 @@ class SharedColorTest {
         reader.importColor(dataDirectory);
 
         assertThat(reader.adoptColor(null)).extracting(SavedState::color).isEqualTo(Color.GREEN);
+    }
+
+    @Test
+    void volunteerImportsTheColorOfAnUnrecordedReader(@TempDir Path path) throws IOException {
+        DataDirectory dataDirectory = new DataDirectory(path);
+        SavedState green = createReaderState(Color.GREEN);
+        FileStateStore.writeState(dataDirectory.getStateFile(), green);
+        authority.mintInvite(Role.READER).write(dataDirectory.getInviteFile());
+        SharedColor volunteer = createSharedColor(Role.VOLUNTEER);
+
+        volunteer.importColor(dataDirectory);
+
+        assertThat(volunteer.findRecordedSeed()).isEqualTo(green.entrySeed());
+    }
+
+    @Test
+    void volunteerWithAnEntrySeedRecordsItsCurrentGuardsOfThatColor() throws IOException {
+        SharedColor volunteer = createSharedColor(Role.VOLUNTEER);
+        List<StateStore.SavedGuard> guards = List.of(
+                createGuards(1, Color.BLUE).getFirst(),
+                createGuards(2, Color.RED).getFirst());
+        for (int guardCount = 0; guardCount <= guards.size(); guardCount++) {
+            volunteer.recordState(new SavedState(
+                    Color.RED,
+                    createReaderState(Color.RED).entrySeed(),
+                    guards.subList(0, guardCount),
+                    List.of(),
+                    SizeHistory.UNKNOWN,
+                    null,
+                    null,
+                    true,
+                    SavedEvidence.createInitial(SizeHistory.UNKNOWN)));
+        }
+
+        assertThat(createSharedColor(Role.READER).adoptColor(null).guards()).isEqualTo(createGuards(2, Color.RED));
+    }
+
+    @Test
+    void onlyANewVolunteerIsRefusedWhileTheRecordsVolumeIsNotMounted() throws IOException {
+        directory = Files.createSymbolicLink(directory.resolve("state"), Path.of("unmounted"));
+        SharedColor volunteer = createSharedColor(Role.VOLUNTEER);
+
+        volunteer.checkVolunteerStart(createVolunteerState(1, true));
+        assertThatThrownBy(() -> volunteer.checkVolunteerStart(null))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("may hold your color");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a volunteer takes a record below an unreadable directory for an absent one",
+            withExceptions = AssertionError.class)
+    void newVolunteerReadsNothingWhileTheStateHomeIsUnreadable() throws IOException {
+        directory = Files.createSymbolicLink(directory.resolve("state"), Path.of("state"))
+                .resolve("zircon-reader");
+        SharedColor volunteer = createSharedColor(Role.VOLUNTEER);
+
+        volunteer.checkVolunteerStart(null);
+
+        assertThat(volunteer.checkRecord(null)).isTrue();
     }
 
     private static SavedState createFirstDialState(Color color) {

@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.Operation;
@@ -25,6 +27,8 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Role;
+import org.zinder.zircon.core.model.Seed;
+import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.testbed.audit.HostTap;
 import org.zinder.zircon.testbed.audit.Interceptor;
 import org.zinder.zircon.testbed.impairment.NatKind;
@@ -185,6 +189,52 @@ class EntryColorTest {
         assertThat(keyColors).isNotEmpty().doesNotContain(Color.BLUE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"13", "21", "41"})
+    void restartDoesNotSkipTheDelayBeforeAColorChange(int nodeCount) {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, nodeCount);
+        SimulatedNode unreachable = createVolunteer(NatKind.SYMMETRIC, listRedSeeds(2));
+        startAndJoin(unreachable);
+        SimulatedNode reachable = moveState(unreachable, NatKind.NONE);
+
+        startAndJoin(reachable);
+        network.runFor(JOIN_TIME);
+
+        assertPublishesAndReads(reachable);
+        assertThat(contactedColors).containsExactly(Color.RED);
+        network.runFor(Duration.ofMinutes(7));
+        assertThat(Networks.getStatus(reachable).color()).isEqualTo(Color.BLUE);
+    }
+
+    @Test
+    void volunteerJoinsThroughItsEntrySeedIfNoListedSeedHasThatColor() {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 24);
+        SimulatedNode blue = network.getNodes().get(2);
+        SimulatedNode volunteer = createVolunteer(NatKind.SYMMETRIC, listRedSeeds(2));
+        saveEntrySeed(volunteer, blue, Color.BLUE);
+
+        startAndJoin(volunteer);
+
+        assertPublishesAndReads(volunteer);
+        assertThat(contactedColors).containsExactly(Color.BLUE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a volunteer trusts the listed color of its entry seed",
+            withExceptions = AssertionError.class)
+    void volunteerContactsOneColorIfItsEntrySeedRunsAnotherInvite() {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 16);
+        SimulatedNode green = network.getNodes().get(1);
+        SimulatedNode volunteer = createVolunteer(NatKind.SYMMETRIC, List.of(green));
+        saveEntrySeed(volunteer, green, Color.RED);
+
+        volunteer.start();
+        network.runFor(JOIN_TIME);
+
+        assertThat(contactedColors).containsExactly(Color.GREEN);
+    }
+
     @Test
     void volunteerKeepsOneGuardSampleForEachOfItsColors() {
         network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 61);
@@ -194,7 +244,7 @@ class EntryColorTest {
         List<SimulatedNode> redGuards = volunteer.getLinkedNodes();
         volunteer = moveState(volunteer, NatKind.NONE);
         volunteer.start();
-        network.runFor(JOIN_TIME);
+        network.runFor(Duration.ofMinutes(7));
         List<NodeId> guardIds =
                 volunteer.listSavedGuards().stream().map(Contact::id).toList();
         volunteer.restart();
@@ -225,6 +275,15 @@ class EntryColorTest {
         }
 
         assertThat(contactedColors).containsExactly(expectedColor);
+    }
+
+    private static void saveEntrySeed(SimulatedNode volunteer, SimulatedNode seed, Color listedColor) {
+        Seed entrySeed =
+                new Seed(seed.getAddress(), new Seed.Identity(seed.getMember().id(), listedColor));
+        volunteer
+                .getStateStore()
+                .save(new StateStore.SavedState(
+                        volunteer.getMember().color(), entrySeed, List.of(), List.of(), SizeHistory.UNKNOWN, null));
     }
 
     private List<SimulatedNode> listRedSeeds(int count) {
