@@ -1,0 +1,8 @@
+# On a full disk, Sign out left the other nodes signed in
+
+- **Found by** an independent test of privacy.
+- **Symptom.** `POST /v1/sign-outs` answered 204. A second node's session and ticket stayed valid, also after space was freed.
+- **Cause.** `SharedSignOut` only logged a failed write.
+- **Fix.** Each poll repeats the write (`SharedSignOutTest.signOutReachesOtherNodesOnceTheFileIsWritable`). A late write also ends sessions that began in between.
+- **Open.** The other nodes stay signed in until a write succeeds, and for good if the node stops first. They have no other channel.
+  `SharedSignOutTest.signOutReachesOtherNodesWhileTheFileIsUnwritable` is expected to fail.
