@@ -10,6 +10,7 @@ import java.util.List;
 import org.zinder.zircon.core.file.EntryPaths;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.name.NameKey;
+import org.zinder.zircon.node.client.SourceFilter;
 import org.zinder.zircon.node.collection.CollectionUpdate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,11 +46,11 @@ final class AddCommand extends SourceCommand {
         boolean hasLink = false;
         int excludedCount = 0;
         for (String source : sources) {
+            SourceFilter filter = createFilter();
             if (ReadCommand.resemblesLink(source) && !new File(source).exists()) {
-                update.addFilteredLink(
-                        EntryPaths.toPrefix(directoryPath), LinkTarget.parseStrictly(source), createFilter());
+                update.addFilteredLink(EntryPaths.toPrefix(directoryPath), LinkTarget.parseStrictly(source), filter);
                 hasLink = true;
-            } else if (isExcluded(Path.of(source))) {
+            } else if (isExcluded(Path.of(source), filter)) {
                 printNotice("skipping a PATH that --exclude matches: " + source);
                 excludedCount++;
             } else {
@@ -59,7 +60,7 @@ final class AddCommand extends SourceCommand {
                     throw new IllegalArgumentException(source
                             + " is not a file or directory; publish a stream with 'zircon put', and add its link");
                 }
-                update.addSource(directoryPath, scanSource(Path.of(source), null));
+                update.addSource(directoryPath, scanSource(Path.of(source), null, filter));
             }
         }
         if (excludedCount > 0 && excludedCount == sources.size()) {
@@ -77,9 +78,9 @@ final class AddCommand extends SourceCommand {
     }
 
     /** A shell wildcard makes each file an argument. For a single directory, the patterns concern only its content. */
-    private boolean isExcluded(Path path) {
+    private boolean isExcluded(Path path, SourceFilter filter) throws IOException {
         requireNonEmpty(path);
-        return (sources.size() > 1 || !Files.isDirectory(path))
-                && createFilter().excludesArgument(path);
+        filter.setArgument(path);
+        return (sources.size() > 1 || !Files.isDirectory(path)) && filter.excludesArgument(path);
     }
 }

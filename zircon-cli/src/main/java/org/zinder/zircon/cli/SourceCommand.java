@@ -61,7 +61,11 @@ abstract class SourceCommand extends PublishCommand {
     }
 
     final LocalSource scanSource(Path path, @Nullable String publishedName) throws IOException {
-        LocalSource source = new LocalSource(path, publishedName, createFilter());
+        return scanSource(path, publishedName, createFilter());
+    }
+
+    final LocalSource scanSource(Path path, @Nullable String publishedName, SourceFilter filter) throws IOException {
+        LocalSource source = new LocalSource(path, publishedName, filter);
         if (nameKeyFile != null && source.containsFile(nameKeyFile)) {
             throw new IllegalArgumentException(
                     "PATH includes the private key " + nameKeyFile + "; move the key elsewhere, or use --exclude");

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.file.ChunkCipher;
 import org.zinder.zircon.core.file.FileEncoder;
 import org.zinder.zircon.core.file.FileKey;
@@ -114,6 +115,29 @@ class TransferCommandsTest {
 
         assertThat(outcome.getOutput().lines()).containsExactlyInAnyOrder("added\tc.txt", "added\tscans/a.txt");
         assertThat(outcome.stderr()).doesNotContain("matches nothing");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @ExpectedToFail(
+            value = "recovery deletes the staged file before it has copied it",
+            withExceptions = AssertionError.class)
+    void failedRecoveryKeepsTheStagedBytes() throws Exception {
+        Files.write(directory.resolve("a.bin"), new byte[400_000]);
+        String link =
+                runProcess("", "put", "a.bin", "--data-dir", publisherDirectory).getOutput();
+        // The file size limits stand for a full disk, and mv for a failed final rename.
+        String script = "(ulimit -f 200; \"$@\"); cd zircon-*.part && mv content replacement && cd .."
+                + " && { (ulimit -f 100; \"$@\"); cat zircon-*.part/* >staged; }";
+        ProcessBuilder builder = NodeJvm.createProcessBuilder(
+                List.of(),
+                ZirconCommand.class.getName(),
+                List.of("get", link, "--data-dir", readerDirectory, "-o", "out"));
+        builder.command().addAll(0, List.of("bash", "-c", script, "bash"));
+
+        builder.directory(directory.toFile()).start().waitFor();
+
+        assertThat(Files.size(directory.resolve("staged"))).isGreaterThanOrEqualTo(200 * 1024);
     }
 
     @Test

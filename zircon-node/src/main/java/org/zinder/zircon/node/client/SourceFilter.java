@@ -11,6 +11,7 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.PatternSyntaxException;
@@ -30,8 +31,12 @@ public final class SourceFilter {
     private record Exclusion(String pattern, String glob, PathMatcher matcher) {}
 
     private final boolean includesHidden;
+    private final List<Exclusion> givenExclusions;
     private final List<Exclusion> exclusions;
     private final Set<String> unmatchedPatterns;
+
+    /** The patterns that name the argument of {@code add}, or a directory above it, by a path. */
+    private final Set<String> argumentPatterns = new LinkedHashSet<>();
 
     /**
      * @param excludePatterns globs for a name at any depth, a path inside the directory, or a path that starts with the
@@ -39,9 +44,10 @@ public final class SourceFilter {
      */
     public SourceFilter(boolean includesHidden, List<String> excludePatterns) {
         this.includesHidden = includesHidden;
-        exclusions = new ArrayList<>(excludePatterns.stream()
+        givenExclusions = excludePatterns.stream()
                 .map(pattern -> parseExclusion(pattern, toGlob(pattern)))
-                .toList());
+                .toList();
+        exclusions = new ArrayList<>(givenExclusions);
         unmatchedPatterns = new LinkedHashSet<>(excludePatterns);
     }
 
@@ -62,7 +68,7 @@ public final class SourceFilter {
                 .map(path -> toGlob(path.toString().replace(File.separatorChar, '/')) + "/")
                 .distinct()
                 .toList();
-        for (Exclusion exclusion : List.copyOf(exclusions)) {
+        for (Exclusion exclusion : givenExclusions) {
             prefixes.stream()
                     .filter(exclusion.glob()::startsWith)
                     .forEach(prefix -> exclusions.add(
@@ -70,10 +76,72 @@ public final class SourceFilter {
         }
     }
 
+    /** Makes each pattern that starts with a directory of {@code path}, an argument of {@code add}, match from there. */
+    public void setArgument(Path path) throws IOException {
+        Path absolutePath = path.toAbsolutePath().normalize();
+        Path workingDirectory = Path.of("").toAbsolutePath();
+        Stream.of(
+                        path,
+                        path.normalize(),
+                        absolutePath,
+                        absolutePath.getFileName(),
+                        absolutePath.startsWith(workingDirectory) ? workingDirectory.relativize(absolutePath) : null,
+                        !exclusions.isEmpty() && (Files.isDirectory(path) || Files.isRegularFile(path))
+                                ? path.toRealPath()
+                                : null)
+                .filter(Objects::nonNull)
+                .map(spelling -> toGlob(String.valueOf(spelling).replace(File.separatorChar, '/')))
+                .distinct()
+                .forEach(spelling -> addArgumentSpelling(spelling, Files.isDirectory(path)));
+    }
+
+    private void addArgumentSpelling(String spelling, boolean isDirectory) {
+        String prefix = spelling + "/";
+        for (Exclusion exclusion : givenExclusions) {
+            String segment = "/" + exclusion.glob() + "/";
+            if (!spelling.startsWith("/")
+                    && (exclusion.pattern().startsWith("./")
+                            ? ("/" + spelling).startsWith(segment)
+                            : ("/" + spelling).contains(segment))) {
+                argumentPatterns.add(exclusion.pattern());
+            }
+            // The longest common directory is compared literally, and the rest of the pattern is a glob.
+            int slashIndex = spelling.length();
+            while (slashIndex > 0 && !exclusion.glob().startsWith(prefix.substring(0, slashIndex + 1))) {
+                slashIndex = prefix.lastIndexOf('/', slashIndex - 1);
+            }
+            if (slashIndex > 0) {
+                addRebasedExclusion(
+                        parseExclusion(exclusion.pattern(), exclusion.glob().substring(slashIndex)),
+                        prefix.substring(slashIndex),
+                        isDirectory);
+            }
+        }
+    }
+
+    /** The glob of {@code exclusion} and {@code argumentPath} start with a slash, which stands for the same directory. */
+    private void addRebasedExclusion(Exclusion exclusion, String argumentPath, boolean isDirectory) {
+        exclusions.add(new Exclusion(
+                exclusion.pattern(),
+                exclusion.glob(),
+                path -> path.startsWith("/")
+                        && exclusion
+                                .matcher()
+                                .matches(Path.of(argumentPath + path.toString().substring(1)))));
+        Path argument = Path.of(argumentPath);
+        for (Path path = isDirectory || !exclusion.pattern().endsWith("/") ? argument : argument.getParent();
+                path != null && path.getNameCount() > 0;
+                path = path.getParent()) {
+            if (exclusion.matcher().matches(path)) {
+                argumentPatterns.add(exclusion.pattern());
+            }
+        }
+    }
+
     /** {@code path} starts with the published directory as the user wrote it. */
     Optional<Reason> findSkipReason(Path path, String relativePath, BasicFileAttributes attributes) throws IOException {
         String name = String.valueOf(path.getFileName());
-        if (matchExclusions(path, relativePath, attributes.isDirectory())) {
+        if (matchExclusions(exclusions, path, relativePath, attributes.isDirectory())) {
             return Optional.of(Reason.EXCLUDED);
         }
         if (!attributes.isDirectory() && !attributes.isRegularFile()) {
@@ -85,9 +153,28 @@ public final class SourceFilter {
         return StagingDirectory.isStagingName(name) ? Optional.of(Reason.PARTIAL_DOWNLOAD) : Optional.empty();
     }
 
-    /** Whether a pattern matches the name of {@code path}, or {@code path} as the user wrote it. */
+    /** Whether a pattern matches the name of {@code path}, {@code path} as the user wrote it, or a spelling of {@link #setArgument}. */
     public boolean excludesArgument(Path path) {
-        return matchExclusions(path, path.normalize().toString(), Files.isDirectory(path));
+        return matchArgument(path, path.normalize().toString(), Files.isDirectory(path));
+    }
+
+    /**
+     * As {@link #setArgument} and {@link #excludesArgument}, for a link's target. {@code path} is its path in the link, or
+     * the name of a whole link. Thread-safe.
+     */
+    public synchronized boolean excludesLinkTarget(String path, boolean isDirectory) {
+        if (exclusions.isEmpty() || path.isEmpty()) {
+            return false;
+        }
+        addArgumentSpelling(toGlob(path), isDirectory);
+        addArgumentSpelling(toGlob(path.substring(path.lastIndexOf('/') + 1)), isDirectory);
+        return matchArgument(Path.of(path), path, isDirectory);
+    }
+
+    private boolean matchArgument(Path path, String relativePath, boolean isDirectory) {
+        unmatchedPatterns.removeAll(argumentPatterns);
+        // A rebased exclusion expects a path inside the argument, so only the given ones apply.
+        return matchExclusions(givenExclusions, path, relativePath, isDirectory) || !argumentPatterns.isEmpty();
     }
 
     /** Whether a pattern matches a published entry or a directory above it. The path of an empty directory ends in a slash. Thread-safe. */
@@ -96,7 +183,7 @@ public final class SourceFilter {
             boolean isDirectory = relativePath.startsWith("/", end);
             if (isDirectory || (end == relativePath.length() && !relativePath.endsWith("/"))) {
                 String path = relativePath.substring(0, end);
-                if (matchExclusions(Path.of(path), path, isDirectory)) {
+                if (matchExclusions(exclusions, Path.of(path), path, isDirectory)) {
                     return true;
                 }
             }
@@ -104,9 +191,9 @@ public final class SourceFilter {
         return false;
     }
 
-    private boolean matchExclusions(Path path, String relativePath, boolean isDirectory) {
+    private boolean matchExclusions(List<Exclusion> candidates, Path path, String relativePath, boolean isDirectory) {
         boolean isExcluded = false;
-        for (Exclusion exclusion : exclusions) {
+        for (Exclusion exclusion : candidates) {
             if ((isDirectory || !exclusion.pattern().endsWith("/"))
                     && listSpellings(path, relativePath, exclusion).anyMatch(exclusion.matcher()::matches)) {
                 unmatchedPatterns.remove(exclusion.pattern());

@@ -176,7 +176,7 @@ public final class CollectionPublisher {
                 planner.addSource(source, SourceFile::computeHash);
             }
         }
-        importer.importLinks(update.getLinks(), base, planner);
+        importer.importLinks(update, base, planner);
         planner.removePaths(update.getRemovedPaths(), !update.replacesAll());
         return planner.createPlan(update);
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.Description;
 import org.zinder.zircon.core.file.ContentKind;
@@ -32,7 +31,11 @@ public final class CollectionUpdate {
     record SourceAddition(String prefix, LocalSource source) {}
 
     /** If {@code path} is empty or ends in a slash, the target's own name is appended to it. */
-    record LinkAddition(String path, LinkTarget target, Description description, Predicate<String> isExcluded) {}
+    record LinkAddition(
+            String path,
+            LinkTarget target,
+            Description description,
+            @Nullable SourceFilter filter) {}
 
     /** An update whose edition has the files of {@code directory} and whatever else is added, and no other entry. */
     public static CollectionUpdate replaceWith(LocalSource directory) {
@@ -60,15 +63,15 @@ public final class CollectionUpdate {
         return addLink(path, target, Description.NONE);
     }
 
-    /** As {@link #addLink(String, LinkTarget)}, without what the patterns of {@code filter} match. If they match, the other files are copied. */
+    /** As {@link #addLink(String, LinkTarget)}, without what the patterns of {@code filter} match. If they match, the other files are copied. Each link needs its own {@code filter}. */
     public CollectionUpdate addFilteredLink(String path, LinkTarget target, SourceFilter filter) {
-        links.add(new LinkAddition(requirePathOrRoot(path), target, Description.NONE, filter::excludesEntry));
+        links.add(new LinkAddition(requirePathOrRoot(path), target, Description.NONE, filter));
         return this;
     }
 
     /** {@code description} replaces that of the target unless it is {@link Description#NONE}. */
     CollectionUpdate addLink(String path, LinkTarget target, Description description) {
-        links.add(new LinkAddition(requirePathOrRoot(path), target, description, _ -> false));
+        links.add(new LinkAddition(requirePathOrRoot(path), target, description, null));
         return this;
     }
 

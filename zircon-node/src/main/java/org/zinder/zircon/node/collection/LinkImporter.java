@@ -18,6 +18,7 @@ import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.file.LinkTarget;
 import org.zinder.zircon.core.file.Metadata;
 import org.zinder.zircon.node.client.DirectoryClient;
+import org.zinder.zircon.node.client.SourceFilter;
 import org.zinder.zircon.node.client.ZirconClient;
 import org.zinder.zircon.node.transfer.ParallelMapper;
 import org.zinder.zircon.node.transfer.PathResolver;
@@ -46,8 +47,9 @@ final class LinkImporter {
         editionsByName.putIfAbsent(name, edition);
     }
 
-    void importLinks(List<CollectionUpdate.LinkAddition> links, BaseEdition base, EditionPlanner planner)
-            throws IOException {
+    void importLinks(CollectionUpdate update, BaseEdition base, EditionPlanner planner) throws IOException {
+        List<CollectionUpdate.LinkAddition> links = update.getLinks();
+        boolean isEverythingExcluded = !links.isEmpty() && update.getSources().isEmpty();
         resolveNames(links);
         Map<String, CollectionEntry> baseEntries = base.getReader()
                 .findEntries(links.stream()
@@ -63,6 +65,7 @@ final class LinkImporter {
             // A catalog that is given for every edition then costs fetches for its new links only.
             if (baseEntries.get(link.path()) instanceof CollectionEntry entry && isWholeFile(entry, target)) {
                 planner.addEntry(entry);
+                isEverythingExcluded = false;
             } else {
                 linksByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(link);
             }
@@ -72,6 +75,7 @@ final class LinkImporter {
                 List.copyOf(linksByTarget.entrySet()),
                 MAX_CONCURRENT_LISTING_COUNT,
                 target -> importTarget(target.getKey(), target.getValue(), base))) {
+            isEverythingExcluded &= imported.isEmpty();
             for (ImportedEntry item : imported) {
                 if (item.needsCopy()) {
                     copiedEntries.add(item.entry());
@@ -79,6 +83,9 @@ final class LinkImporter {
                     planner.addEntry(item.entry());
                 }
             }
+        }
+        if (isEverythingExcluded) {
+            throw new IllegalArgumentException("the exclude patterns match everything that would be added");
         }
         List<ContentHash> hashes = ParallelMapper.mapElements(
                 copiedEntries,
@@ -171,9 +178,16 @@ final class LinkImporter {
                         "a link was published without a name, so it needs a path in a catalog");
             }
             String fullPath = keepsName ? path + name : path;
+            SourceFilter filter = link.filter();
+            if (filter != null && filter.excludesLinkTarget(target.path().isEmpty() ? name : target.path(), !isFile)) {
+                continue;
+            }
             List<CollectionEntry> includedEntries = new ArrayList<>();
             for (CollectionEntry entry : listing) {
-                if (!link.isExcluded().test(isFile ? name : entry.getPath().substring(prefixLength))) {
+                if (filter == null
+                        || !(isFile
+                                ? filter.excludesLinkTarget(name, false)
+                                : filter.excludesEntry(entry.getPath().substring(prefixLength)))) {
                     includedEntries.add(entry);
                 }
             }

@@ -5,6 +5,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.collection.SearchQuery;
@@ -82,8 +85,15 @@ final class CollectionEndpoints {
             }
         }
         try (Closeable _ = scanningSearchLimit.acquirePermit();
-                Publication publication = files.open(scannedLink)) {
-            sendMatches(exchange, publication, Blocking.await(query::get), limit);
+                Publication publication = files.open(scannedLink);
+                // A scan rarely blocks, so a virtual thread would occupy a carrier thread that other requests need.
+                ExecutorService executor = Executors.newThreadPerTaskExecutor(
+                        Thread.ofPlatform().daemon().name("zircon-search").factory())) {
+            Future<?> scan = executor.submit(() -> {
+                sendMatches(exchange, publication, Blocking.await(query::get), limit);
+                return exchange;
+            });
+            var _ = Blocking.await(scan::get);
         }
     }
 

@@ -304,6 +304,29 @@ class EditionAccuracyTest extends ClientFixture {
     }
 
     @Test
+    void excludePatternMatchesThePathOfALinkTarget() throws IOException {
+        createFiles("scans/drafts/names.txt", "scans/2024/a.pdf");
+        FileLink source = uploadPath(input).link();
+
+        assertThat(addFilteredTargets(source, "scans/drafts", "scans")).containsExactly("scans/2024/a.pdf");
+        for (String pattern : List.of("drafts", "scans/**.txt")) {
+            assertThat(addFilteredTargets(source, pattern, "scans/drafts", "scans/drafts/names.txt", "scans/2024"))
+                    .containsExactly("2024/a.pdf");
+        }
+        assertThatThrownBy(() -> addFilteredTargets(source, "*", "scans")).hasMessageContaining("match everything");
+    }
+
+    private List<String> addFilteredTargets(FileLink source, String pattern, String... paths) throws IOException {
+        CollectionUpdate update = new CollectionUpdate();
+        for (String path : paths) {
+            update.addFilteredLink("", new LinkTarget(source, path), new SourceFilter(false, List.of(pattern)));
+        }
+        return listEntries(publishEdition(null, update).link()).stream()
+                .map(CollectionEntry::getPath)
+                .toList();
+    }
+
+    @Test
     void directoryIsReadDespiteASecondTrailingSlash() throws IOException {
         createFiles("sub/a.txt");
         FileLink link = publishEdition(null, replaceWithInput()).link();

@@ -81,6 +81,29 @@ class SourceFilterTest extends ClientFixture {
                 .containsExactlyElementsOf(expectedPath.isEmpty() ? List.of() : List.of(root.resolve(expectedPath)));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "ROOT/**.tmp, false, a.pdf",
+        "ROOT/*/b.tmp, false, a.pdf",
+        "2024/b.tmp, false, a.pdf",
+        "ROOT/*.tmp, false, a.pdf|b.tmp",
+        "ROOT/2024, true, a.pdf|b.tmp",
+        "ROOT/, true, a.pdf|b.tmp"
+    })
+    void patternMatchesFromAParentOfTheArgument(String pattern, boolean isExcluded, String expectedPaths)
+            throws IOException {
+        createFiles("scans [old]/2024/a.pdf", "scans [old]/2024/b.tmp");
+        Path root = input.resolve("scans [old]");
+        Path argument = root.resolve("2024");
+        SourceFilter filter = new SourceFilter(false, List.of(pattern.replace("ROOT", root.toString())));
+
+        filter.setArgument(argument);
+
+        assertThat(filter.excludesArgument(argument)).isEqualTo(isExcluded);
+        assertThat(new LocalSource(argument, null, filter).listPublishedPaths())
+                .containsExactly(expectedPaths.split("\\|"));
+    }
+
     @Test
     void parentOfASymbolicLinkIsPublishedUnderItsOwnName() throws IOException {
         createFiles("private/child/a.txt", "public/b.txt");

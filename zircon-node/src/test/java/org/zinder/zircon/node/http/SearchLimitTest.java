@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,10 @@ class SearchLimitTest {
             }
             stallStart.get();
 
+            // getAllStackTraces omits virtual threads.
+            assertThat(Thread.getAllStackTraces().values().stream().flatMap(Arrays::stream))
+                    .as("a scan runs on a platform thread")
+                    .anyMatch(frame -> frame.getMethodName().equals("sendMatches"));
             assertThat(server.get("/v1/searches/" + otherId + "?q=12").statusCode())
                     .isEqualTo(200);
 
