@@ -9,9 +9,10 @@ and acknowledged editions. So did a reinstalled seed and 13 new nodes that reach
 
 **Fix.** The right to found starts at the node that gets `zircon announce`, and travels only in the epochs of the quorum notices.
 A second independent test announced a later revocation on both sides, as the manual says, and the cut-off side founded again. So only the announcement of the very bulletin that states the count has that effect.
+It also restarted a founder on the cut-off side. A restarted node now names its saved epoch only once it is established.
 
-**Cost.** A network whose first invites hold a bulletin starts only with an announcement. A count must be stated again if a later bulletin was announced in its place. A node forgets an announcement that it has not passed on when it stops without a ring position.
+**Cost.** A network whose first invites hold a bulletin starts only with an announcement. A count must be stated again if a later bulletin was announced in its place. If all nodes restart while they are still too few to found, the count must be announced again.
 
-**Limit.** By reading, a lying member that has the bulletin can claim its announcement on a cut-off side.
+**Limit.** By reading, a lying member that has the bulletin can claim its announcement on a cut-off side. So can two established nodes that change sides, or one running node that is not yet established.
 
-**Tests.** `StatedNodeCountTest.invitesWithANodeCountFoundNoSecondNetwork` and `announcementOfALaterBulletin…`. Two more tests there show that an announcement at a reader, or in a new network, takes effect.
+**Tests.** `StatedNodeCountTest.invitesWithANodeCountFoundNoSecondNetwork`, `announcementOfALaterBulletin…` and `nodeThatRestartsOnACutOffSide…`. Two more tests there show that an announcement at a reader, or in a new network, takes effect.

@@ -5,7 +5,8 @@ import org.zinder.zircon.core.model.RosterPhase;
 /**
  * How a ring node stands with its roster. It is sent to every linked ring node, and again when a field changes.
  *
- * @param epoch the sequence number of the sender's latest bulletin that stated a node count, or 0
+ * @param epoch the sequence number of the latest node count that the sender has applied, or 0. Only an established
+ *     sender names one from before its start.
  * @param level 0 if the sender lacks most of its roster, and otherwise one more than the level of most of its voters.
  *     A joining sender has 1 if it came from an upgrade or a stated node count, and otherwise 0.
  * @param sponsorDistance 0 with the quorum, and otherwise one more than that of the sender's second nearest sponsor

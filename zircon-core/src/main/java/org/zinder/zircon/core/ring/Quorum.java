@@ -70,6 +70,7 @@ final class Quorum {
     private final Alarm dialAlarm;
     private final Backoff dialBackoff;
     private final long startedAtNanos;
+    private final int savedEpoch;
     private RosterPhase phase;
     private int epoch;
     private QuorumNotice notice;
@@ -116,8 +117,9 @@ final class Quorum {
                 this::listSponsors, answered -> answered.size() >= SPONSOR_COUNT, new StorageQuery.ConfirmQuorum());
         this.phase = saved.phase();
         this.epoch = saved.epoch();
+        this.savedEpoch = epoch;
         this.wasFounding = saved.wasFounding();
-        this.notice = new QuorumNotice(phase, epoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
+        this.notice = new QuorumNotice(phase, getAdvertisedEpoch(), 0, QuorumNotice.NO_SPONSOR_DISTANCE);
         this.updateAlarm = new Alarm(host.scheduler(), this::update);
         this.tickAlarm = new Alarm(host.scheduler(), this::advanceTick);
         this.probeAlarm = new Alarm(host.scheduler(), this::probeLinks);
@@ -195,6 +197,11 @@ final class Quorum {
             intactTickCount = 0;
             roster.removeAllMembers();
         }
+    }
+
+    /** A restarted node may be on another side of a partition, so it does not pass on an earlier announcement. */
+    private int getAdvertisedEpoch() {
+        return phase == RosterPhase.ESTABLISHED || epoch > savedEpoch || epoch == announcedEpoch ? epoch : 0;
     }
 
     void onPeerChanged(Peer peer) {
@@ -317,8 +324,8 @@ final class Quorum {
         updateSponsorship(sponsorDistance < QuorumNotice.NO_SPONSOR_DISTANCE, !received.isEmpty());
         int ownDistance = hasQuorum ? 0 : Math.min(sponsorDistance + 1, QuorumNotice.NO_SPONSOR_DISTANCE);
         QuorumNotice current = observedSizeTest
-                ? new QuorumNotice(phase, epoch, level, ownDistance)
-                : new QuorumNotice(phase, epoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE);
+                ? new QuorumNotice(phase, getAdvertisedEpoch(), level, ownDistance)
+                : new QuorumNotice(phase, getAdvertisedEpoch(), 0, QuorumNotice.NO_SPONSOR_DISTANCE);
         notice = current;
         if (dependsOnSponsors() && !dependedOnSponsors) {
             sponsorPoll.onMemberLost();

@@ -82,6 +82,33 @@ class StatedNodeCountTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatRestartsOnACutOffSideDoesNotCarryTheAnnouncement(boolean isJoining) {
+        try (Archive archive = createArchive(20)) {
+            SimulatedNetwork network = archive.network;
+            List<SimulatedNode> mainSide = List.copyOf(network.getNodes().subList(3, 20));
+            List<SimulatedNode> added = createNodes(network, 12);
+            List<SimulatedNode> cutOff = new ArrayList<>(network.getNodes().subList(0, 3));
+            cutOff.addAll(added);
+            network.partition(cutOff, PartitionDirection.BOTH);
+            network.runFor(SETTLE_TIME);
+            mainSide.getFirst().getProtocolNode().announceBulletin(signNodeCount(20));
+            network.runFor(Duration.ofSeconds(3));
+            SimulatedNode moved = isJoining ? network.addNode(Role.PUBLISHER) : mainSide.getLast();
+            network.runFor(Duration.ofSeconds(25));
+            moved.stop();
+            cutOff.add(moved);
+            network.partition(cutOff, PartitionDirection.BOTH);
+            moved.start();
+            network.runFor(Duration.ofSeconds(30));
+            added.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(archive.insertChunk(added.getFirst())).isFalse();
+        }
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"READER", "PUBLISHER"})
     void announcementAtANewNodeRestoresTheNetwork(Role role) {
         try (Archive archive = createArchive(40)) {
