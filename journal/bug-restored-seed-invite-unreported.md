@@ -16,8 +16,8 @@
 
 **Cause.** Copying an invite over the file is the documented way to change a seed's invite, so the file always took precedence.
 
-**Fix.** A three-way comparison. Each command records both ids in `seeds/seed-ids.tsv`. If only the bulletin's has changed since, the file is renamed, and
-`revoke` refuses it. A backup of an earlier release has no record. There the bulletin overrides an invite that was minted for the seed, but not a copied one.
+**Fix.** A three-way comparison. Each command records both ids in `seed-ids.tsv`. If only the bulletin's has changed since, the file is renamed, and
+`revoke` refuses it. A backup of an earlier release has no record. There the bulletin overrides an invite that was minted for the seed, but not [a recognizable copy](bug-upgrade-discards-copied-seed-invite.md).
 
 **Limits.** The file still takes precedence if the backup was taken between a copy and the next command, or only that file was restored: both leave the
 same bytes as a deliberate copy. It also does while diverging bulletins leave open which seeds are the latest.

@@ -17,8 +17,8 @@ final class SeedIdFile {
 
     record Entry(String fileName, String fileId, String bulletinId) {}
 
-    SeedIdFile(Path seedDirectory) {
-        this.file = seedDirectory.resolve(FILE_NAME);
+    SeedIdFile(Path authorityDirectory) {
+        this.file = authorityDirectory.resolve(FILE_NAME);
     }
 
     Optional<Entry> findEntry(String fileName) throws IOException {

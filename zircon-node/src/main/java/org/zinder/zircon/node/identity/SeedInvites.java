@@ -148,7 +148,7 @@ public final class SeedInvites {
                 entries.add(readSeedIds(address));
             }
         }
-        new SeedIdFile(directory).writeEntries(entries);
+        new SeedIdFile(authorityDirectory).writeEntries(entries);
     }
 
     /** Whether the bulletin has changed the invite of {@code seed} since the last command, and its valid file has not. */
@@ -163,11 +163,16 @@ public final class SeedInvites {
             return false;
         }
         SeedIdFile.Entry current = readSeedIds(seed.address());
-        if (new SeedIdFile(directory).findEntry(current.fileName()).orElse(null) instanceof SeedIdFile.Entry last) {
+        if (new SeedIdFile(authorityDirectory).findEntry(current.fileName()).orElse(null)
+                instanceof SeedIdFile.Entry last) {
             return last.fileId().equals(current.fileId()) && !last.bulletinId().equals(current.bulletinId());
         }
-        // An earlier release recorded no ids. An invite that was minted for this seed is then taken for no copy.
-        return !SmallFiles.isPresent(directory.resolve(SeedIdFile.FILE_NAME))
+        // An earlier release recorded no ids. A copy then has another label, or its original is in the directory.
+        return !SmallFiles.isPresent(authorityDirectory.resolve(SeedIdFile.FILE_NAME))
+                && listEntries().stream()
+                                .filter(entry -> entry.id().equals(fromFile.id()))
+                                .count()
+                        == 1
                 && new InviteRegistry(authorityDirectory)
                         .listEntries()
                         .contains(new InviteRegistry.Entry(fromFile.id(), Role.VOLUNTEER, createLabel(seed.address())));

@@ -143,7 +143,11 @@ final class FileStateStore implements StateStore, AutoCloseable {
 
     /** Refuses a saved bulletin that {@code authorityKey} did not sign, like any other damage. */
     void verifyBulletin(VerifyingKey authorityKey) {
-        if (initialState instanceof SavedState state && state.bulletin() instanceof Opaque bulletin) {
+        verifyBulletin(file, initialState, authorityKey);
+    }
+
+    static void verifyBulletin(Path file, @Nullable SavedState state, VerifyingKey authorityKey) {
+        if (state != null && state.bulletin() instanceof Opaque bulletin) {
             try {
                 BulletinSet.verify(bulletin, authorityKey::verify);
             } catch (IllegalArgumentException exception) {

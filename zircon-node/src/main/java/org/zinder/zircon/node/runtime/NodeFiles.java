@@ -73,7 +73,9 @@ record NodeFiles(
         Path stateFile = directory.getLayout().getStateFile();
         RingStateFile ringStateFile = directory.getInvite().getMember().role() == Role.READER
                 ? null
-                : new RingStateFile(directory.getLayout());
+                : new RingStateFile(
+                        directory.getLayout(),
+                        directory.getInvite().getCredentials().getAuthorityKey());
         StateStore.SavedState initialState =
                 ringStateFile == null ? FileStateStore.readStateIfPresent(stateFile) : ringStateFile.getSavedState();
         SharedColor sharedColor = readerStateDirectory == null

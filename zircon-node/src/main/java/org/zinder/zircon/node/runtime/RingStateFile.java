@@ -12,6 +12,7 @@ import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.files.FileErrors;
 import org.zinder.zircon.node.files.SmallFiles;
 import org.zinder.zircon.node.identity.PrivateFiles;
+import org.zinder.zircon.node.identity.VerifyingKey;
 
 /**
  * The saved state of a volunteer or publisher. Outdated custody would deny the keys that later members hold ({@code
@@ -25,7 +26,7 @@ final class RingStateFile implements FileStateStore.StateWriter {
     private final StateReserve reserve;
     private @Nullable SavedState savedState;
 
-    RingStateFile(DataDirectory layout) throws IOException {
+    RingStateFile(DataDirectory layout, VerifyingKey authorityKey) throws IOException {
         this.layout = layout;
         this.file = layout.getStateFile();
         this.reserve = new StateReserve(layout.getStateReserveFile());
@@ -33,6 +34,7 @@ final class RingStateFile implements FileStateStore.StateWriter {
         byte[] contents = reserve.readContents(isPresent ? readBase() : new byte[0]);
         try {
             this.savedState = isPresent ? FileStateStore.decodeState(file, contents) : null;
+            FileStateStore.verifyBulletin(file, savedState, authorityKey);
         } catch (ConfigException damage) {
             // The error advises restoring a backup, whose custody is outdated.
             createMarker(layout, damage);
@@ -45,9 +47,9 @@ final class RingStateFile implements FileStateStore.StateWriter {
         return savedState;
     }
 
-    /** Whether the node has changed its evidence since the last successful save. */
+    /** Whether the node has changed its evidence since the last successful save, or a save in the reserve may be lost. */
     boolean isStale() {
-        return Files.exists(layout.getStaleStateMarker());
+        return Files.exists(layout.getStaleStateMarker()) || reserve.hasOnlyUnmatchedContents();
     }
 
     @Override

@@ -169,9 +169,9 @@ final class Database {
         return slotLimit;
     }
 
-    /** Whether the quota covers a proof for every slot, and the file system has more than its reserve. */
+    /** Whether the quota covers a proof for every slot, and the file system has more than half of its reserve. Slots never use that reserve. */
     boolean hasProofSpace() {
-        return occupancy.slotCount() <= getQuotaSlotCount() && monitor.getUsableBytes() > FREE_SPACE_RESERVE_BYTES;
+        return occupancy.slotCount() <= getQuotaSlotCount() && monitor.getUsableBytes() > FREE_SPACE_RESERVE_BYTES / 2;
     }
 
     long getFaultCount() {

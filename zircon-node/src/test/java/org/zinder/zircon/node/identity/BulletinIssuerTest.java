@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.file.FileKey;
 import org.zinder.zircon.core.file.FileLink;
 import org.zinder.zircon.core.membership.Bulletin;
@@ -81,7 +82,7 @@ class BulletinIssuerTest {
             createInvite(Role.PUBLISHER).write(seedFile);
             createInvite(Role.READER);
         } else if (backupKind.equals("earlier-release")) {
-            Files.deleteIfExists(seedFile.resolveSibling(SeedIdFile.FILE_NAME));
+            Files.delete(directory.resolve(SeedIdFile.FILE_NAME));
         }
         copyAuthority(restored);
         Invite later = createInvite(Role.VOLUNTEER);
@@ -115,6 +116,63 @@ class BulletinIssuerTest {
                         .content()
                         .seeds())
                 .isEqualTo(initialSeeds);
+    }
+
+    @Test
+    void seedDirectoryHoldsOnlyInvites() throws IOException {
+        issueBulletin(Changes.ofRevocations(List.of()));
+
+        assertThat(directory.resolve("seeds").toFile().list()).containsExactly("127.0.0.1_7000.invite");
+    }
+
+    /** Release 0.2.0 wrote no seed ids and listed no seeds. The original's file name sorts before or after the copy's. */
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.1_6999.invite", "127.0.0.1_7001.invite"})
+    void copyOfAFormerSeedsInviteIsKeptAfterAnUpgrade(String formerFileName) throws IOException {
+        assertCopyIsKeptAfterUpgrade(directory.resolve("seeds").resolve(formerFileName));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a copy without its original counts as a restored file",
+            withExceptions = AssertionError.class)
+    void copyFromOutsideTheAuthorityIsKeptAfterAnUpgrade(@TempDir Path otherDirectory) throws IOException {
+        assertCopyIsKeptAfterUpgrade(otherDirectory.resolve("former.invite"));
+    }
+
+    private void assertCopyIsKeptAfterUpgrade(Path originalFile) throws IOException {
+        issueBulletin(Changes.ofRevocations(List.of()));
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".tsv")).toList()) {
+                Files.delete(file);
+            }
+        }
+        Authority authority = Authority.load(directory);
+        Path seedFile = new SeedInvites(authority, directory).getFile(FIRST_SEED);
+        Invite former = authority.mintInvite(Role.VOLUNTEER);
+        former.write(originalFile);
+        former.write(seedFile);
+
+        assertThat(issueBulletin(Changes.ofRevocations(List.of()))
+                        .bulletin()
+                        .content()
+                        .seeds())
+                .containsExactly(new Seed(FIRST_SEED, Seed.Identity.of(former.getMember())));
+    }
+
+    /** Apart from the bulletin, which the operator can replace, the key file has the only version that 0.2.0 always checks. */
+    @Test
+    @ExpectedToFail(
+            value = "0.2.0 opens an upgraded authority whose bulletin was replaced",
+            withExceptions = AssertionError.class)
+    void authorityThatHasSignedHasNoKeyFileOfVersionOne(@TempDir Path oldDirectory) throws IOException {
+        String versionOneText = InviteTest.readFixture("authority-v1.txt");
+        Path keyFile = Files.writeString(oldDirectory.resolve(Authority.KEY_FILE_NAME), versionOneText);
+
+        new BulletinIssuer(oldDirectory).issueBulletin(Changes.ofRevocations(List.of()), _ -> {});
+
+        assertThat(Files.readString(keyFile)).isNotEqualTo(versionOneText);
     }
 
     private void copyAuthority(Path targetDirectory) throws IOException {

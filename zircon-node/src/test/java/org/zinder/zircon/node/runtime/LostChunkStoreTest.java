@@ -171,7 +171,7 @@ class LostChunkStoreTest {
     /** A directory in place of state.json fails the replacement and the write to the reserve. */
     @Test
     void nodeWhoseLastSaveFailedStartsWithoutCustody(@TempDir Path disk) throws IOException {
-        RingStateFile stateFile = new RingStateFile(layout);
+        RingStateFile stateFile = UnwritableStateTest.openStateFile(layout);
         Files.move(layout.getStateFile(), disk.resolve("state"));
         Files.createDirectory(layout.getStateFile());
         assertThatIOException().isThrownBy(() -> stateFile.writeState(UnwritableStateTest.createState(1)));

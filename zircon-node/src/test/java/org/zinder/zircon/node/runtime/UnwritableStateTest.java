@@ -1,6 +1,7 @@
 package org.zinder.zircon.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,12 +18,15 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.model.Color;
+import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.SizeHistory;
 import org.zinder.zircon.node.config.Addresses;
 import org.zinder.zircon.node.config.ConfigLoader;
+import org.zinder.zircon.node.config.DataDirectory;
 import org.zinder.zircon.node.config.NodeConfig;
 import org.zinder.zircon.node.identity.Authority;
+import org.zinder.zircon.node.identity.VerifyingKey;
 
 @Timeout(300)
 class UnwritableStateTest {
@@ -78,6 +82,42 @@ class UnwritableStateTest {
 
             assertThat(written.get()).isEqualTo(createState(1));
         }
+    }
+
+    @Test
+    void damagedBulletinMarksTheStateAsStale(@TempDir Path directory) throws IOException {
+        DataDirectory layout = new DataDirectory(directory);
+        FileStateStore.writeState(
+                layout.getStateFile(),
+                new SavedState(Color.RED, null, List.of(), List.of(), SizeHistory.UNKNOWN, Opaque.of(new byte[100])));
+
+        assertThatThrownBy(() -> openStateFile(layout)).hasMessageContaining("restore it from a backup");
+
+        FileStateStore.writeState(layout.getStateFile(), createState(1));
+        assertThat(openStateFile(layout).isStale()).isTrue();
+    }
+
+    @Test
+    void reserveOfAnotherBaseIsStaleUntilTheNextSave(@TempDir Path directory) throws IOException {
+        DataDirectory layout = new DataDirectory(directory);
+        openStateFile(layout).writeState(createState(1));
+        new StateReserve(layout.getStateReserveFile())
+                .writeContents(Files.readAllBytes(layout.getStateFile()), FileStateStore.encodeState(createState(2)));
+        assertThat(openStateFile(layout).isStale()).isFalse();
+
+        FileStateStore.writeState(layout.getStateFile(), createState(3));
+
+        assertThat(openStateFile(layout).isStale()).isTrue();
+        openStateFile(layout).writeState(createState(4));
+        assertThat(openStateFile(layout).isStale()).isFalse();
+    }
+
+    static RingStateFile openStateFile(DataDirectory layout) throws IOException {
+        VerifyingKey authorityKey = Authority.createInMemory(List.of(Addresses.parse("127.0.0.1:7477")), 12)
+                .mintInvite(Role.VOLUNTEER)
+                .getCredentials()
+                .getAuthorityKey();
+        return new RingStateFile(layout, authorityKey);
     }
 
     static SavedState createState(int epoch) {

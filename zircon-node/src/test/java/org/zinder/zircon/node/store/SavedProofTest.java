@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.StampedChunk;
@@ -67,6 +68,27 @@ class SavedProofTest {
         }
         try (StoreHarness harness = new StoreHarness(directory, quotaBytes)) {
             assertThat(harness.store.getCapacityBytes()).isEqualTo(2L * Chunk.SIZE_BYTES);
+        }
+    }
+
+    @Test
+    void proofsUseHalfOfTheFreeSpaceReserve() throws IOException {
+        assertProofIsSaved(Database.FREE_SPACE_RESERVE_BYTES / 2 + ProofFile.RECORD_SIZE_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a store frees no disk space for proofs", withExceptions = AssertionError.class)
+    void proofIsSavedAfterHalfOfTheReserveIsUsed() throws IOException {
+        assertProofIsSaved(Database.FREE_SPACE_RESERVE_BYTES / 2);
+    }
+
+    private void assertProofIsSaved(long usableBytes) throws IOException {
+        try (StoreHarness harness = new StoreHarness(directory)) {
+            harness.writeAll(CHUNKS);
+            harness.slots.usableBytes = usableBytes;
+            harness.deleteChunk(CHUNKS.getFirst().getKey());
+
+            assertThat(writeProof(harness, CHUNKS.getLast())).isTrue();
         }
     }
 
