@@ -32,3 +32,17 @@ warm-up, and a crash at 18 of 36 s. The candidate has the reports of omitted rep
 | CPU time of the whole run | 1 | 264, 261, 264 s | 252, 287, 271 s |
 
 Again no request was refused or failed.
+
+## Confirmed reports and the entry color
+
+27c40543 and 066ff668 ran likewise, with 150 cold chunks at 3 a second and 8 s of warm-up. No request was refused or failed.
+
+| Measure | Samples per run | 27c40543 | 066ff668 |
+|---|---|---|---|
+| Insert p50 before the crash | 83 to 100 | 1.32, 1.25, 1.28 s | 1.27, 1.29, 1.30 s |
+| Insert p50 around and after it | 80 to 104 | 1.65, 1.72, 1.59 s | 1.79, 1.70, 2.07 s |
+| Slowest insert | | 12.3, 10.5, 11.4 s | 8.1, 19.0, 11.4 s |
+| `cluster up` | 1 | 20, 19, 20 s | 29, 54, 21 s |
+| CPU time of the whole run | 1 | 293, 269, 273 s | 283, 290, 268 s |
+
+The cause of the start that took 54 s was not sought.

@@ -96,6 +96,9 @@ stays authoritative. So does a ring of only new nodes whose invites state no nod
 
 ## The cost of the 14-day runs
 
-Neither `partition-long --duration 338h` nor `partition-gradual --duration 342h` has finished, so they have no result. With 200 nodes
+At 5974969f, `partition-long --duration 338h` and `partition-gradual --duration 342h` finished with `--nodes 100 --threads 1 --load 1`, each in about
+150 minutes. Their 967,535 and 989,250 fetches had no lost chunk, false not-found, wrong chunk or linked fetch.
+
+Neither has finished at its default size. With 200 nodes
 on six idle cores they start at 4.7 simulated minutes a second, and had slowed to 2.2 after 65 minutes, in the ninth day. Allow over
 two hours. The main thread then spent 40% of its samples waiting for the others, and 15% in the replica census.

@@ -55,13 +55,25 @@ class OriginAuditTest {
 
     /** The bound is that of the idle network above. A close right after the replacement's handshake gives 87%. */
     @Test
+    void closeOfAUsedTunnelDoesNotRevealTheOwner() throws Exception {
+        assertThat(getHandshakeAccuracyDuringDownloads()).isLessThan(0.7);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a guard of a small network guesses 62% of the owners",
+            withExceptions = AssertionError.class)
     void handshakeTimingDuringDownloadsDoesNotRevealTheOwner() throws Exception {
-        Finding finding = getOriginFindings().stream()
+        assertThat(getHandshakeAccuracyDuringDownloads()).isLessThanOrEqualTo(0.6);
+    }
+
+    private static double getHandshakeAccuracyDuringDownloads() throws Exception {
+        return getOriginFindings().stream()
                 .filter(candidate -> candidate.description().endsWith("during downloads"))
                 .findFirst()
-                .orElseThrow();
-
-        assertThat(finding.measured().value()).isLessThan(0.7);
+                .orElseThrow()
+                .measured()
+                .value();
     }
 
     private static List<Finding> getOriginFindings() throws Exception {
