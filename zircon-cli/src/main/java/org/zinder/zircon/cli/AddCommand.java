@@ -80,7 +80,9 @@ final class AddCommand extends SourceCommand {
     /** A shell wildcard makes each file an argument. For a single directory, the patterns concern only its content. */
     private boolean isExcluded(Path path, SourceFilter filter) throws IOException {
         requireNonEmpty(path);
-        filter.setArgument(path);
-        return (sources.size() > 1 || !Files.isDirectory(path)) && filter.excludesArgument(path);
+        filter.setArgument(path, sources.size() == 1);
+        return (sources.size() > 1 || !Files.isDirectory(path))
+                ? filter.excludesArgument(path)
+                : filter.excludesAllEntries();
     }
 }

@@ -117,6 +117,32 @@ class TransferCommandsTest {
         assertThat(outcome.stderr()).doesNotContain("matches nothing");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "., NAME/*, 0, a.txt|b.txt",
+        "., NAME/scans/2020/private, 0, a.txt|c.txt",
+        "scans/2020, /scans/2020/private, 0, a.txt",
+        "scans/2020/, **/scans/2020/private/*, 0, a.txt",
+        "scans, scans/*, 2, ''"
+    })
+    void addMatchesAPatternThatNamesItsArgument(
+            String argument, String pattern, int expectedExitCode, String expectedNames) throws Exception {
+        String name = directory.getFileName().toString();
+        for (String path : List.of("scans/2020/a.txt", "scans/2020/private/b.txt", name + "/c.txt")) {
+            Files.createDirectories(directory.resolve(path).getParent());
+            Files.writeString(directory.resolve(path), path);
+        }
+        String exclude = "--exclude=" + pattern.replace("NAME", name);
+
+        Outcome outcome = runProcess("", "add", argument, exclude, "--dry-run", "--data-dir", publisherDirectory);
+
+        assertThat(outcome.exitCode()).as(outcome.stderr()).isEqualTo(expectedExitCode);
+        List<String> addedNames = Stream.of("a.txt", "b.txt", "c.txt")
+                .filter(new String(outcome.stdout(), UTF_8)::contains)
+                .toList();
+        assertThat(String.join("|", addedNames)).isEqualTo(expectedNames);
+    }
+
     @Test
     @EnabledOnOs(OS.LINUX)
     @ExpectedToFail(

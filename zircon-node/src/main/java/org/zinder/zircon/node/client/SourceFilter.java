@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Selects what is left out of a published directory. An instance belongs to one scan. */
@@ -30,6 +32,37 @@ public final class SourceFilter {
 
     private record Exclusion(String pattern, String glob, PathMatcher matcher) {}
 
+    /**
+     * The glob of {@code exclusion} and {@code argumentPath} start with a slash, which stands for the same directory.
+     * {@code literalPrefix} holds the segments of the whole pattern that precede its first wildcard, and then
+     * {@code /.}, which exists only in a directory.
+     */
+    private record RebasedExclusion(Exclusion exclusion, String argumentPath, String literalPrefix) {
+        boolean matchesEntry(String relativePath) {
+            return exclusion.matcher().matches(Path.of(argumentPath + relativePath));
+        }
+
+        /** If the last segment of the glob has only asterisks, one name stands for all. */
+        boolean matchesAllEntries() {
+            return (exclusion.glob().endsWith("/*") || exclusion.glob().endsWith("/**"))
+                    && !exclusion.pattern().endsWith("/")
+                    && matchesEntry("name");
+        }
+
+        /** Whether the glob matches the argument or a directory above it. */
+        boolean matchesArgument(boolean isDirectory) {
+            Path argument = Path.of(argumentPath);
+            return Stream.iterate(
+                            isDirectory || !exclusion.pattern().endsWith("/") ? argument : argument.getParent(),
+                            path -> path != null && path.getNameCount() > 0,
+                            Path::getParent)
+                    .anyMatch(exclusion.matcher()::matches);
+        }
+    }
+
+    private static final String ANY_DEPTH_PREFIX = "**/";
+    private static final Pattern WILDCARD_SUFFIX = Pattern.compile("/[^/]*[*?\\[{].*");
+
     private final boolean includesHidden;
     private final List<Exclusion> givenExclusions;
     private final List<Exclusion> exclusions;
@@ -37,6 +70,8 @@ public final class SourceFilter {
 
     /** The patterns that name the argument of {@code add}, or a directory above it, by a path. */
     private final Set<String> argumentPatterns = new LinkedHashSet<>();
+
+    private boolean excludesAllEntries;
 
     /**
      * @param excludePatterns globs for a name at any depth, a path inside the directory, or a path that starts with the
@@ -65,7 +100,7 @@ public final class SourceFilter {
                         givenPath.normalize(),
                         givenPath.toAbsolutePath().normalize(),
                         realPath)
-                .map(path -> toGlob(path.toString().replace(File.separatorChar, '/')) + "/")
+                .map(path -> toGlob(path) + "/")
                 .distinct()
                 .toList();
         for (Exclusion exclusion : givenExclusions) {
@@ -73,69 +108,117 @@ public final class SourceFilter {
                     .filter(exclusion.glob()::startsWith)
                     .forEach(prefix -> exclusions.add(
                             parseExclusion(exclusion.pattern(), exclusion.glob().substring(prefix.length() - 1))));
+            if (exclusion.glob().startsWith(ANY_DEPTH_PREFIX)) {
+                // A remainder that has only asterisks would leave out the whole directory.
+                rebaseAtEachDirectory(exclusion, toGlob(givenPath.normalize())).stream()
+                        .filter(rebased -> rebased.argumentPath().equals("/"))
+                        .map(RebasedExclusion::exclusion)
+                        .filter(remainder -> !remainder.glob().matches("[/*]+"))
+                        .forEach(exclusions::add);
+            }
         }
     }
 
-    /** Makes each pattern that starts with a directory of {@code path}, an argument of {@code add}, match from there. */
+    /** As {@link #setArgument(Path, boolean)}, for one of several arguments. */
     public void setArgument(Path path) throws IOException {
+        setArgument(path, false);
+    }
+
+    /** Makes each pattern that starts with a directory of {@code path}, an argument of {@code add}, match from there. */
+    public void setArgument(Path path, boolean isOnlyArgument) throws IOException {
+        boolean isDirectory = Files.isDirectory(path);
         Path absolutePath = path.toAbsolutePath().normalize();
         Path workingDirectory = Path.of("").toAbsolutePath();
         Stream.of(
                         path,
                         path.normalize(),
                         absolutePath,
-                        absolutePath.getFileName(),
                         absolutePath.startsWith(workingDirectory) ? workingDirectory.relativize(absolutePath) : null,
-                        !exclusions.isEmpty() && (Files.isDirectory(path) || Files.isRegularFile(path))
-                                ? path.toRealPath()
-                                : null)
+                        !exclusions.isEmpty() && (isDirectory || Files.isRegularFile(path)) ? path.toRealPath() : null)
                 .filter(Objects::nonNull)
-                .map(spelling -> toGlob(String.valueOf(spelling).replace(File.separatorChar, '/')))
+                .map(SourceFilter::toGlob)
                 .distinct()
-                .forEach(spelling -> addArgumentSpelling(spelling, Files.isDirectory(path)));
-    }
+                .forEach(spelling -> addArgumentSpelling(spelling, isDirectory));
 
-    private void addArgumentSpelling(String spelling, boolean isDirectory) {
-        String prefix = spelling + "/";
+        String typedPath = toGlob(path.normalize());
+        boolean isNameTyped = !typedPath.isEmpty() && !path.normalize().endsWith("..");
+        boolean isOnlyDirectory = isOnlyArgument && isDirectory;
+        String ownName = toGlob(Objects.toString(absolutePath.getFileName(), ""));
         for (Exclusion exclusion : givenExclusions) {
-            String segment = "/" + exclusion.glob() + "/";
-            if (!spelling.startsWith("/")
-                    && (exclusion.pattern().startsWith("./")
-                            ? ("/" + spelling).startsWith(segment)
-                            : ("/" + spelling).contains(segment))) {
-                argumentPatterns.add(exclusion.pattern());
-            }
-            // The longest common directory is compared literally, and the rest of the pattern is a glob.
-            int slashIndex = spelling.length();
-            while (slashIndex > 0 && !exclusion.glob().startsWith(prefix.substring(0, slashIndex + 1))) {
-                slashIndex = prefix.lastIndexOf('/', slashIndex - 1);
-            }
-            if (slashIndex > 0) {
-                addRebasedExclusion(
-                        parseExclusion(exclusion.pattern(), exclusion.glob().substring(slashIndex)),
-                        prefix.substring(slashIndex),
-                        isDirectory);
+            List<RebasedExclusion> candidates = isNameTyped
+                    ? rebaseAtEachDirectory(exclusion, typedPath)
+                    : rebaseGlob(exclusion.pattern(), exclusion.glob(), ownName).stream()
+                            .toList();
+            for (RebasedExclusion rebased : candidates) {
+                // A pattern for any depth can name an inner path and the argument's own at once.
+                boolean namesOnlyInnerPath = (isOnlyDirectory || !isNameTyped)
+                        && (!exclusion.glob().startsWith(ANY_DEPTH_PREFIX) || rebased.matchesAllEntries())
+                        && new File(path.toFile(), rebased.literalPrefix()).exists();
+                if (!namesOnlyInnerPath && !(isOnlyDirectory && rebased.matchesArgument(true))) {
+                    addRebasedExclusion(rebased, isDirectory);
+                }
             }
         }
     }
 
-    /** The glob of {@code exclusion} and {@code argumentPath} start with a slash, which stands for the same directory. */
-    private void addRebasedExclusion(Exclusion exclusion, String argumentPath, boolean isDirectory) {
+    private void addArgumentSpelling(String spelling, boolean isDirectory) {
+        for (Exclusion exclusion : givenExclusions) {
+            String segment = "/" + removeAnchor(exclusion.glob()) + "/";
+            boolean isAnchored =
+                    exclusion.pattern().startsWith("./") || exclusion.pattern().startsWith("/");
+            if (!spelling.startsWith("/")
+                    && (isAnchored ? ("/" + spelling).startsWith(segment) : ("/" + spelling).contains(segment))) {
+                argumentPatterns.add(exclusion.pattern());
+            }
+            rebaseGlob(exclusion.pattern(), exclusion.glob(), spelling)
+                    .ifPresent(rebased -> addRebasedExclusion(rebased, isDirectory));
+        }
+    }
+
+    private static List<RebasedExclusion> rebaseAtEachDirectory(Exclusion exclusion, String spelling) {
+        String glob = removeAnchor(exclusion.glob());
+        return IntStream.range(0, spelling.length())
+                .filter(index -> index == 0 || spelling.charAt(index - 1) == '/')
+                .mapToObj(index -> rebaseGlob(exclusion.pattern(), glob, spelling.substring(index)))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** The longest common directory of {@code glob} and {@code spelling} is compared literally. Empty if there is none. */
+    private static Optional<RebasedExclusion> rebaseGlob(String pattern, String glob, String spelling) {
+        String prefix = spelling + "/";
+        int slashIndex = spelling.length();
+        while (slashIndex > 0 && !glob.startsWith(prefix.substring(0, slashIndex + 1))) {
+            slashIndex = prefix.lastIndexOf('/', slashIndex - 1);
+        }
+        // With "..", spelling can leave the common directory again.
+        if (slashIndex <= 0 || prefix.indexOf("/../", slashIndex) >= 0) {
+            return Optional.empty();
+        }
+        String remainder = glob.substring(slashIndex);
+        return Optional.of(new RebasedExclusion(
+                parseExclusion(pattern, remainder),
+                prefix.substring(slashIndex),
+                glob.substring(0, slashIndex)
+                        + WILDCARD_SUFFIX.matcher(remainder).replaceFirst("/.")));
+    }
+
+    private void addRebasedExclusion(RebasedExclusion rebased, boolean isDirectory) {
+        Exclusion exclusion = rebased.exclusion();
         exclusions.add(new Exclusion(
                 exclusion.pattern(),
                 exclusion.glob(),
                 path -> path.startsWith("/")
-                        && exclusion
-                                .matcher()
-                                .matches(Path.of(argumentPath + path.toString().substring(1)))));
-        Path argument = Path.of(argumentPath);
-        for (Path path = isDirectory || !exclusion.pattern().endsWith("/") ? argument : argument.getParent();
-                path != null && path.getNameCount() > 0;
-                path = path.getParent()) {
-            if (exclusion.matcher().matches(path)) {
-                argumentPatterns.add(exclusion.pattern());
-            }
+                        && rebased.matchesEntry(path.toString().substring(1))));
+        if (rebased.matchesArgument(isDirectory)) {
+            argumentPatterns.add(exclusion.pattern());
         }
+        excludesAllEntries |= rebased.matchesAllEntries();
+    }
+
+    /** Whether a pattern such as {@code DIRECTORY/*} matches every possible entry of the argument. */
+    public boolean excludesAllEntries() {
+        return excludesAllEntries;
     }
 
     /** {@code path} starts with the published directory as the user wrote it. */
@@ -167,7 +250,9 @@ public final class SourceFilter {
             return false;
         }
         addArgumentSpelling(toGlob(path), isDirectory);
-        addArgumentSpelling(toGlob(path.substring(path.lastIndexOf('/') + 1)), isDirectory);
+        givenExclusions.stream()
+                .flatMap(exclusion -> rebaseAtEachDirectory(exclusion, toGlob(path)).stream())
+                .forEach(rebased -> addRebasedExclusion(rebased, isDirectory));
         return matchArgument(Path.of(path), path, isDirectory);
     }
 
@@ -211,6 +296,14 @@ public final class SourceFilter {
         boolean startsWithName = glob.startsWith("*") && !glob.startsWith("**");
         return Stream.of(name, relativePath, (startsWithName ? "" : "/") + relativePath)
                 .map(text -> Path.of(Normalizer.normalize(text, Normalizer.Form.NFC)));
+    }
+
+    private static String removeAnchor(String glob) {
+        return glob.startsWith("/") || glob.startsWith(ANY_DEPTH_PREFIX) ? glob.substring(glob.indexOf('/') + 1) : glob;
+    }
+
+    private static String toGlob(Path path) {
+        return toGlob(path.toString().replace(File.separatorChar, '/'));
     }
 
     private static String toGlob(String pattern) {

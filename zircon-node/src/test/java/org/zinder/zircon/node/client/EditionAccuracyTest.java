@@ -309,7 +309,7 @@ class EditionAccuracyTest extends ClientFixture {
         FileLink source = uploadPath(input).link();
 
         assertThat(addFilteredTargets(source, "scans/drafts", "scans")).containsExactly("scans/2024/a.pdf");
-        for (String pattern : List.of("drafts", "scans/**.txt")) {
+        for (String pattern : List.of("drafts", "scans/**.txt", "/scans/drafts", "**/drafts", "**/drafts/*")) {
             assertThat(addFilteredTargets(source, pattern, "scans/drafts", "scans/drafts/names.txt", "scans/2024"))
                     .containsExactly("2024/a.pdf");
         }

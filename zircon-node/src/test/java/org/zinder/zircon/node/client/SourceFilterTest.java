@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,6 +104,63 @@ class SourceFilterTest extends ClientFixture {
         assertThat(filter.excludesArgument(argument)).isEqualTo(isExcluded);
         assertThat(new LocalSource(argument, null, filter).listPublishedPaths())
                 .containsExactly(expectedPaths.split("\\|"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // Pattern, then the files omitted by put, by add of that directory alone, and by add of several arguments.
+        "private, private/b, private/b, private/b",
+        "/private, private/b, private/b, private/b",
+        "./private/, private/b, private/b, private/b",
+        "ROOT/scans/2020/private, private/b, private/b, private/b",
+        "2020/private, '', private/b, private/b",
+        "/2020/private, '', private/b, private/b",
+        "scans/2020/private, '', private/b, private/b",
+        "/scans/2020/private, '', private/b, private/b",
+        "/scans/*/private/, '', private/b, private/b",
+        "**/scans/2020/private/*, private/b, private/b, private/b",
+        "**/2020/?, a|2020/c, a|2020/c, a|2020/c",
+        "2020/*, 2020/c, 2020/c, a|private/b|2020/c",
+        "/2020/*, 2020/c, 2020/c, a|private/b|2020/c",
+        "**/2020/**, 2020/c, 2020/c, a|private/b|2020/c",
+        "**/scans/**, '', '', a|private/b|2020/c",
+        "/scans/2020, '', '', a|private/b|2020/c",
+        "*/a, '', '', ''",
+        "**/.*/*/a, '', '', ''",
+        "/scans/2021/private, '', '', ''"
+    })
+    void patternOmitsTheSameFilesForEachSpelling(
+            String pattern, String expectedForPut, String expectedForOnlyArgument, String expectedForSeveral)
+            throws IOException {
+        createFiles("scans/2020/a", "scans/2020/private/b", "scans/2020/2020/c");
+        Path root = input.resolve("scans/2020");
+        Path link = Files.createSymbolicLink(
+                Files.createDirectories(input.resolve("links/scans")).resolve("2020"), root);
+        Path relative = Path.of("").toAbsolutePath().relativize(root);
+        List<String> patterns =
+                List.of(pattern.replace("ROOT", input.toRealPath().toString()));
+
+        for (Path argument :
+                List.of(root, relative, Path.of(relative + "/"), root.resolve("."), root.resolve("private/.."), link)) {
+            assertThat(listOmittedFiles(argument, new SourceFilter(false, patterns), false))
+                    .as("put %s", argument)
+                    .isEqualTo(expectedForPut);
+            for (boolean isOnlyArgument : List.of(true, false)) {
+                SourceFilter filter = new SourceFilter(false, patterns);
+                filter.setArgument(argument, isOnlyArgument);
+                boolean isSkipped = isOnlyArgument ? filter.excludesAllEntries() : filter.excludesArgument(argument);
+                assertThat(listOmittedFiles(argument, filter, isSkipped))
+                        .as("add %s, isOnlyArgument=%s", argument, isOnlyArgument)
+                        .isEqualTo(isOnlyArgument ? expectedForOnlyArgument : expectedForSeveral);
+            }
+        }
+    }
+
+    private static String listOmittedFiles(Path argument, SourceFilter filter, boolean isSkipped) throws IOException {
+        List<String> publishedPaths = new LocalSource(argument, null, filter).listPublishedPaths();
+        return Stream.of("a", "private/b", "2020/c")
+                .filter(path -> isSkipped || !publishedPaths.contains(path))
+                .collect(Collectors.joining("|"));
     }
 
     @Test
