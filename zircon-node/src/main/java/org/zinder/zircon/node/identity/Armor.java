@@ -3,6 +3,7 @@ package org.zinder.zircon.node.identity;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ import org.zinder.zircon.node.files.FileErrors;
  */
 enum Armor {
     INVITE(2),
-    AUTHORITY(1),
+    AUTHORITY(2),
     BULLETIN(2),
     NAME_KEY(1);
 
@@ -90,6 +91,14 @@ enum Armor {
         } catch (InvalidIdentityException e) {
             throw new InvalidIdentityException(file + ": " + e.getMessage(), e);
         }
+    }
+
+    /** The payload of {@code file} as a text of the latest version, or empty if the file has that version. */
+    Optional<String> convertToLatestVersion(Path file) throws IOException {
+        return read(file, payload -> {
+            String text = encode(buffer -> buffer.put(payload));
+            return getVersion(payload) == latestVersion ? Optional.empty() : Optional.of(text);
+        });
     }
 
     private String extractBody(String text) {

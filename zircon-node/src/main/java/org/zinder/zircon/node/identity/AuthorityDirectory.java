@@ -72,6 +72,23 @@ final class AuthorityDirectory implements InviteCounter {
         return keyFile;
     }
 
+    /**
+     * Makes earlier releases refuse the directory, since they would sign without {@code signed-bulletin}. The key file
+     * changes only its version. The caller holds the lock.
+     */
+    void upgradeFormat() throws IOException {
+        Path keyFile = requireKeyFile().toRealPath();
+        if (Armor.AUTHORITY.convertToLatestVersion(keyFile).orElse(null) instanceof String text) {
+            try {
+                PrivateFiles.deleteTemporaryFiles(keyFile);
+                PrivateFiles.replace(keyFile, text.getBytes(ISO_8859_1));
+            } catch (IOException _) {
+                // The key file may be on a read-only medium.
+                new InviteRegistry(directory).addVersionLine();
+            }
+        }
+    }
+
     /** Like {@link #callWithLock}, but creates no lock file in a directory without a network. */
     <T> T changeNetwork(ChangeWithResult<T> change) throws IOException {
         requireKeyFile();

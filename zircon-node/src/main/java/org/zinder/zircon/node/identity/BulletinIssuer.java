@@ -105,6 +105,7 @@ public final class BulletinIssuer {
         Map<InetSocketAddress, Invite> mintedSeeds = seedInvites.mintMissingInvites(previous.getSeeds(), content);
         SignedBulletin signed = previous.signBulletin(content.withSeeds(seedInvites.listSeeds(mintedSeeds)));
         Authority current = previous.withBulletin(signed);
+        new AuthorityDirectory(directory).upgradeFormat();
 
         // A seed's private key must be on disk before a bulletin names it.
         previousSeedInvites.recordInvites(mintedSeeds);

@@ -35,6 +35,9 @@ public final class InviteRegistry {
     private static final Pattern LINE_BREAK_OR_CONTROL = Pattern.compile("\\R|\\p{Cc}");
     private static final String FILE_SUFFIX = ".invite";
 
+    /** Earlier releases refuse a list with this line, and quote it in their error. */
+    private static final String VERSION_LINE = "# Authority format version 2. Keep this line, and upgrade Zircon Vault.";
+
     private final Path directory;
 
     /** One invite that the authority has minted. */
@@ -80,6 +83,9 @@ public final class InviteRegistry {
         Authority authority = Authority.loadForMinting(directory);
         byte[] seedIdentities = new SeedInvites(authority, directory).readIdentities();
         List<Invite> invites = authority.mintInvites(role, count);
+        if (SmallFiles.isPresent(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME))) {
+            new AuthorityDirectory(directory).upgradeFormat();
+        }
         addEntries(invites.stream()
                 .map(invite -> createEntry(invite, label.strip()))
                 .toList());
@@ -176,22 +182,38 @@ public final class InviteRegistry {
         List<Entry> missing =
                 added.stream().filter(entry -> ids.add(entry.id())).toList();
         if (!missing.isEmpty()) {
-            String text = Stream.concat(recorded.stream(), missing.stream())
-                    .map(entry -> entry.id() + "\t" + entry.getRoleName() + "\t" + entry.label() + "\n")
-                    .collect(Collectors.joining());
-            PrivateFiles.replace(getListFile(), text.getBytes(UTF_8));
+            writeEntries(Stream.concat(recorded.stream(), missing.stream()).toList(), hasVersionLine());
         }
     }
 
-    private List<Entry> readEntries() throws IOException {
-        if (!SmallFiles.isPresent(getListFile())) {
-            return List.of();
+    /** The caller holds the lock. */
+    void addVersionLine() throws IOException {
+        if (!hasVersionLine()) {
+            writeEntries(readEntries(), true);
         }
-        return new String(Files.readAllBytes(getListFile()), UTF_8)
+    }
+
+    private boolean hasVersionLine() throws IOException {
+        return readListText().contains(VERSION_LINE);
+    }
+
+    private void writeEntries(List<Entry> entries, boolean hasVersionLine) throws IOException {
+        String text = entries.stream()
+                .map(entry -> entry.id() + "\t" + entry.getRoleName() + "\t" + entry.label() + "\n")
+                .collect(Collectors.joining("", "", hasVersionLine ? VERSION_LINE + "\n" : ""));
+        PrivateFiles.replace(getListFile(), text.getBytes(UTF_8));
+    }
+
+    private List<Entry> readEntries() throws IOException {
+        return readListText()
                 .lines()
-                .filter(line -> !line.isBlank())
+                .filter(line -> !line.isBlank() && !line.strip().equals(VERSION_LINE))
                 .map(this::parseEntry)
                 .toList();
+    }
+
+    private String readListText() throws IOException {
+        return SmallFiles.isPresent(getListFile()) ? new String(Files.readAllBytes(getListFile()), UTF_8) : "";
     }
 
     /** Searching skips the byte order mark that an editor may have added. */

@@ -163,9 +163,6 @@ class BulletinIssuerTest {
 
     /** Apart from the bulletin, which the operator can replace, the key file has the only version that 0.2.0 always checks. */
     @Test
-    @ExpectedToFail(
-            value = "0.2.0 opens an upgraded authority whose bulletin was replaced",
-            withExceptions = AssertionError.class)
     void authorityThatHasSignedHasNoKeyFileOfVersionOne(@TempDir Path oldDirectory) throws IOException {
         String versionOneText = InviteTest.readFixture("authority-v1.txt");
         Path keyFile = Files.writeString(oldDirectory.resolve(Authority.KEY_FILE_NAME), versionOneText);
@@ -173,6 +170,42 @@ class BulletinIssuerTest {
         new BulletinIssuer(oldDirectory).issueBulletin(Changes.ofRevocations(List.of()), _ -> {});
 
         assertThat(Files.readString(keyFile)).isNotEqualTo(versionOneText);
+        assertThat(Armor.AUTHORITY.read(keyFile, BulletinFile::readPayload))
+                .isEqualTo(Armor.AUTHORITY.decode(versionOneText, BulletinFile::readPayload));
+    }
+
+    @Test
+    void mintingUpgradesTheKeyFileOnlyAfterASignatureAndDeletesItsTemporaryCopy(@TempDir Path oldDirectory) throws IOException {
+        String versionOneText = InviteTest.readFixture("authority-v1.txt");
+        Path keyFile = Files.writeString(oldDirectory.resolve(Authority.KEY_FILE_NAME), versionOneText);
+        registry = new InviteRegistry(oldDirectory);
+        issuer = new BulletinIssuer(oldDirectory);
+        createInvite(Role.READER);
+        assertThat(keyFile).hasContent(versionOneText);
+        issueBulletin(Changes.ofRevocations(List.of()));
+        String versionTwoText = Files.readString(keyFile);
+        Path temporaryFile = Files.move(keyFile, oldDirectory.resolve(PrivateFiles.getTemporaryPrefix(keyFile) + "1.tmp"));
+        Files.writeString(keyFile, versionOneText);
+
+        createInvite(Role.READER);
+
+        assertThat(keyFile).hasContent(versionTwoText);
+        assertThat(temporaryFile).doesNotExist();
+    }
+
+    /** Permissions do not stop root, so an undeletable temporary file makes the replacement fail. */
+    @Test
+    void inviteListHasTheVersionIfTheKeyFileCannotBeReplaced(@TempDir Path oldDirectory) throws IOException {
+        Path keyFile = oldDirectory.resolve(Authority.KEY_FILE_NAME);
+        Files.writeString(keyFile, InviteTest.readFixture("authority-v1.txt"));
+        Files.createDirectories(oldDirectory.resolve(PrivateFiles.getTemporaryPrefix(keyFile) + "1.tmp/child"));
+        registry = new InviteRegistry(oldDirectory);
+
+        new BulletinIssuer(oldDirectory).issueBulletin(Changes.ofRevocations(List.of()), _ -> {});
+        Invite invite = createInvite(Role.READER);
+
+        assertThat(Files.readString(oldDirectory.resolve("invites.tsv"))).containsOnlyOnce("\n# Authority format version 2.");
+        assertThat(registry.listEntries()).containsExactly(InviteRegistry.createEntry(invite, ""));
     }
 
     private void copyAuthority(Path targetDirectory) throws IOException {
