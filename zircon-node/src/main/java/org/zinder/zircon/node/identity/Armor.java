@@ -3,7 +3,6 @@ package org.zinder.zircon.node.identity;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -48,8 +48,12 @@ enum Armor {
     }
 
     String encode(Consumer<ByteBuffer> payloadWriter) {
+        return encode(latestVersion, payloadWriter);
+    }
+
+    String encode(int version, Consumer<ByteBuffer> payloadWriter) {
         ByteBuffer buffer = ByteBuffer.allocate(this == BULLETIN ? MAX_TEXT_BYTES : MAX_PAYLOAD_BYTES)
-                .put((byte) latestVersion);
+                .put((byte) version);
         payloadWriter.accept(buffer);
         buffer.put(computeChecksum(buffer.array(), buffer.position()));
         String body = Base64.getMimeEncoder(LINE_LENGTH, "\n".getBytes(US_ASCII))

@@ -79,6 +79,11 @@ public final class Authority {
         return merged.bulletins.hasConflict() ? load(directory, List.of(BULLETIN_FILE_NAME)) : merged;
     }
 
+    /** The seeds of {@code network init}, whatever the bulletins say. */
+    static List<InetSocketAddress> readInitialSeeds(Path directory) throws IOException {
+        return load(directory, List.of()).getSeeds();
+    }
+
     private static Authority load(Path directory, List<String> bulletinFileNames) throws IOException {
         Authority initial = Armor.AUTHORITY.read(
                 new AuthorityDirectory(directory).requireKeyFile(),

@@ -36,7 +36,8 @@ public final class InviteRegistry {
     private static final String FILE_SUFFIX = ".invite";
 
     /** Earlier releases refuse a list with this line, and quote it in their error. */
-    private static final String VERSION_LINE = "# Authority format version 2. Keep this line, and upgrade Zircon Vault.";
+    private static final String VERSION_LINE =
+            "# Authority format version 2. Keep this line, and upgrade Zircon Vault.";
 
     private final Path directory;
 

@@ -169,6 +169,7 @@ public final class SeedInvites {
         }
         // An earlier release recorded no ids. A copy then has another label, or its original is in the directory.
         return !SmallFiles.isPresent(authorityDirectory.resolve(SeedIdFile.FILE_NAME))
+                && !isSeedMovedByEarlierRelease(seed.address())
                 && listEntries().stream()
                                 .filter(entry -> entry.id().equals(fromFile.id()))
                                 .count()
@@ -176,6 +177,21 @@ public final class SeedInvites {
                 && new InviteRegistry(authorityDirectory)
                         .listEntries()
                         .contains(new InviteRegistry.Entry(fromFile.id(), Role.VOLUNTEER, createLabel(seed.address())));
+    }
+
+    /**
+     * Whether 0.2.0 added {@code address} and removed an initial seed, whose file is gone. Such a directory has signed, so
+     * its restore would have left a {@code signed-bulletin}, and a node's {@code bulletin} of version 2.
+     */
+    private boolean isSeedMovedByEarlierRelease(InetSocketAddress address) throws IOException {
+        List<InetSocketAddress> initialSeeds = Authority.readInitialSeeds(authorityDirectory);
+        return !initialSeeds.contains(address)
+                && initialSeeds.stream()
+                        .anyMatch(seed -> !authority.getSeeds().contains(seed) && Files.notExists(getFile(seed)))
+                && !SmallFiles.isPresent(authorityDirectory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME))
+                && Armor.BULLETIN
+                        .convertToLatestVersion(authorityDirectory.resolve(Authority.BULLETIN_FILE_NAME))
+                        .isPresent();
     }
 
     private SeedIdFile.Entry readSeedIds(InetSocketAddress address) throws IOException {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.file.FileKey;
@@ -140,6 +141,36 @@ class BulletinIssuerTest {
         assertCopyIsKeptAfterUpgrade(otherDirectory.resolve("former.invite"));
     }
 
+    /** A bulletin of version 2 or a {@code signed-bulletin} shows a restore. */
+    @ParameterizedTest
+    @CsvSource({"1, false, true", "2, false, false", "1, true, false"})
+    void movedInviteOfAnInitialSeedIsKeptAfterAnUpgrade(int bulletinVersion, boolean hasSignedBulletin, boolean isKept)
+            throws IOException {
+        byte[] signed = issueBulletin(new Changes(List.of(), false, List.of(SECOND_SEED), null))
+                .bulletin()
+                .encoded()
+                .getBytes();
+        Files.writeString(
+                directory.resolve(Authority.BULLETIN_FILE_NAME),
+                Armor.BULLETIN.encode(bulletinVersion, buffer -> buffer.put(signed)));
+        Files.delete(directory.resolve(SeedIdFile.FILE_NAME));
+        Files.delete(directory.resolve("invites.tsv"));
+        if (!hasSignedBulletin) {
+            Files.delete(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME));
+        }
+        SeedInvites seedInvites = new SeedInvites(Authority.load(directory), directory);
+        Files.delete(seedInvites.getFile(SECOND_SEED));
+        Invite moved = Invite.read(Files.move(seedInvites.getFile(FIRST_SEED), seedInvites.getFile(SECOND_SEED)));
+
+        List<Seed> seeds = issueBulletin(Changes.ofRevocations(List.of()))
+                .bulletin()
+                .content()
+                .seeds();
+
+        assertThat(seeds.contains(new Seed(SECOND_SEED, Seed.Identity.of(moved.getMember()))))
+                .isEqualTo(isKept);
+    }
+
     private void assertCopyIsKeptAfterUpgrade(Path originalFile) throws IOException {
         issueBulletin(Changes.ofRevocations(List.of()));
         try (Stream<Path> files = Files.walk(directory)) {
@@ -175,7 +206,8 @@ class BulletinIssuerTest {
     }
 
     @Test
-    void mintingUpgradesTheKeyFileOnlyAfterASignatureAndDeletesItsTemporaryCopy(@TempDir Path oldDirectory) throws IOException {
+    void mintingUpgradesTheKeyFileOnlyAfterASignatureAndDeletesItsTemporaryCopy(@TempDir Path oldDirectory)
+            throws IOException {
         String versionOneText = InviteTest.readFixture("authority-v1.txt");
         Path keyFile = Files.writeString(oldDirectory.resolve(Authority.KEY_FILE_NAME), versionOneText);
         registry = new InviteRegistry(oldDirectory);
@@ -184,7 +216,8 @@ class BulletinIssuerTest {
         assertThat(keyFile).hasContent(versionOneText);
         issueBulletin(Changes.ofRevocations(List.of()));
         String versionTwoText = Files.readString(keyFile);
-        Path temporaryFile = Files.move(keyFile, oldDirectory.resolve(PrivateFiles.getTemporaryPrefix(keyFile) + "1.tmp"));
+        Path temporaryFile =
+                Files.move(keyFile, oldDirectory.resolve(PrivateFiles.getTemporaryPrefix(keyFile) + "1.tmp"));
         Files.writeString(keyFile, versionOneText);
 
         createInvite(Role.READER);
@@ -204,7 +237,8 @@ class BulletinIssuerTest {
         new BulletinIssuer(oldDirectory).issueBulletin(Changes.ofRevocations(List.of()), _ -> {});
         Invite invite = createInvite(Role.READER);
 
-        assertThat(Files.readString(oldDirectory.resolve("invites.tsv"))).containsOnlyOnce("\n# Authority format version 2.");
+        assertThat(Files.readString(oldDirectory.resolve("invites.tsv")))
+                .containsOnlyOnce("\n# Authority format version 2.");
         assertThat(registry.listEntries()).containsExactly(InviteRegistry.createEntry(invite, ""));
     }
 
