@@ -11,7 +11,7 @@ and most holders were no longer in it.
 
 **Fix.** A node saves who holds its listed keys: for each distinct set of holders, the set and the arc of its keys. After a restart
 it votes in that arc only for a node that has compared half of those holders, and two if there are that many. It drops the set once it has current
-custody again. Saving the keys themselves was rejected, since a node lists up to 1.5 million. Past 512 sets, the keys of a sixteenth
+custody again, or [has listed its keys again](bug-veto-outlasts-partition.md). Saving the keys themselves was rejected, since a node lists up to 1.5 million. Past 512 sets, the keys of a sixteenth
 of the list that have the same number of holders share one set, and the node assumes that each absent member held each key.
 
 **Cost.** After an outage, an arc with such a key gives retry-later for absent keys until half of its holders return, or a bulletin states the node count.

@@ -100,6 +100,27 @@ final class ForgottenKeys {
                 .toList());
     }
 
+    /**
+     * Ends the groups in {@code listedArcs} whose holders were all compared, and still have two copies. Their keys are
+     * listed again, so they become {@link MissingKeys} if growth takes those holders out of view.
+     */
+    void onKeysListed(ArcSet listedArcs, Set<Long> comparedLocations) {
+        List<HolderGroup> previous = listGroups();
+        groups.clear();
+        for (HolderGroup group : previous) {
+            if (group.holderCount() < 2
+                    || !comparedLocations.containsAll(group.holderLocations())
+                    || !Collections.disjoint(uncheckedIdsByLocation.keySet(), group.holderLocations())) {
+                groups.add(group);
+                continue;
+            }
+            ArcSet.of(group.arc())
+                    .without(listedArcs)
+                    .listArcs()
+                    .forEach(arc -> groups.add(new HolderGroup(arc, group.holderLocations(), group.holderCount())));
+        }
+    }
+
     void retainArcs(ArcSet arcs) {
         groups.removeIf(group -> !arcs.overlaps(group.arc()));
     }

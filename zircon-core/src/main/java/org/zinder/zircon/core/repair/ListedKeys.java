@@ -181,6 +181,10 @@ final class ListedKeys {
         }
     }
 
+    boolean isTruncated() {
+        return truncated;
+    }
+
     /** Whether keys at {@code location} were dropped for lack of space. */
     boolean isTruncatedAt(long location) {
         return truncated && !isBefore(location, locations[holderSets.size() - 1]);

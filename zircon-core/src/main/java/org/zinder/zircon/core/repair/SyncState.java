@@ -143,6 +143,10 @@ final class SyncState {
         custody.getMissingKeys().onListReplaced(listedKeys, reconciliation);
         custody.getRivalKeys().onListReplaced(reconciliation);
         listedKeys = reconciliation.getPlan().getListedKeys();
+        if (reconciliation.isConclusive() && !listedKeys.isTruncated()) {
+            List<Long> locations = reconciliation.getPlan().getView().listLocations(reconciliation.getComparedNodes());
+            custody.getForgottenKeys().onKeysListed(reconciliation.getArcs(), Set.copyOf(locations));
+        }
     }
 
     private ArcSet getValidArcs(@Nullable Evidence evidence) {

@@ -13,14 +13,17 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinder.zircon.core.model.Arc;
 import org.zinder.zircon.core.model.ArcSet;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.SavedEvidence.HolderGroup;
 import org.zinder.zircon.core.placement.FakeViews;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSet;
 
 class ForgottenKeysTest {
     private static final int NODE_COUNT = 49;
+    private static final HolderGroup GROUP = new HolderGroup(Arc.between(0, 99), List.of(1L, 2L), 2);
 
     private final NeighborView view = FakeViews.createView(NODE_COUNT);
     private final ListedKeys listedKeys = new ListedKeys(view, 0);
@@ -56,6 +59,29 @@ class ForgottenKeysTest {
         listedKeys.addKey(new ChunkKey(1, 0, 0, 0), NodeSet.of(1), false);
 
         assertThat(listedKeys.listHolderGroups()).isEmpty();
+    }
+
+    @Test
+    void groupEndsOnlyWhereAllItsHoldersHaveListedTheirKeysAgain() {
+        ForgottenKeys forgottenKeys = new ForgottenKeys(List.of(GROUP), Map.of(), false);
+        ArcSet listedArcs = ArcSet.of(Arc.between(0, 49));
+
+        forgottenKeys.onKeysListed(listedArcs, Set.of(1L));
+        assertThat(forgottenKeys.listGroups()).containsExactly(GROUP);
+
+        forgottenKeys.onKeysListed(listedArcs, Set.of(1L, 2L));
+        assertThat(forgottenKeys.findOrphanedArcs(Set.of()).listArcs()).containsExactly(Arc.between(50, 99));
+    }
+
+    @Test
+    void groupOutlastsAListingByAHolderWithAnUnknownOrReplacedStore() {
+        ForgottenKeys forgottenKeys = new ForgottenKeys(List.of(GROUP), Map.of(2L, 7L), false);
+
+        forgottenKeys.onKeysListed(ArcSet.WHOLE_RING, Set.of(1L, 2L));
+        forgottenKeys.checkStoreId(2, 8);
+        forgottenKeys.onKeysListed(ArcSet.WHOLE_RING, Set.of(1L, 2L));
+
+        assertThat(forgottenKeys.listGroups()).extracting(HolderGroup::arc).containsExactly(GROUP.arc());
     }
 
     private static Set<Long> selectAllExcept(List<Long> absentLocations) {

@@ -71,6 +71,11 @@ class RandomFaultTest {
         noScheduleDeniesSavedDataAndTheNetworkRecovers(363);
     }
 
+    @Test
+    void restartsDuringAPartitionLeaveNoVetoAfterTheHeal() {
+        noScheduleDeniesSavedDataAndTheNetworkRecovers(490);
+    }
+
     private static final class Schedule {
         final CheckedWorkload workload;
         final List<String> log = new ArrayList<>();
