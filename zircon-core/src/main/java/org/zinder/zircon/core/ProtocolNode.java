@@ -239,7 +239,6 @@ public final class ProtocolNode {
     private void applyBulletin(Bulletin bulletin) {
         ring.onSeedsAdded(seeds.replaceSeeds(bulletin.seeds(), bulletin));
         ring.startRosterEpoch(bulletin);
-        ring.startSizeEpoch(bulletin.statedSize());
         if (!bulletin.stampKeys().isEmpty()) {
             storage.onStampKeyRetired();
         }

@@ -32,6 +32,7 @@ final class NetworkSize {
     private final Runnable changeListener;
     private final Alarm updateAlarm;
     private final ExpectedSize expectedSize;
+    private SizeHistory statedSize = SizeHistory.UNKNOWN;
     private int localEstimate = 1;
     private int estimate = 1;
     private long updatedAtNanos;
@@ -63,9 +64,16 @@ final class NetworkSize {
                 && (!peers.isOnRing() || expectedSize.acceptsLocalEstimate(localEstimate));
     }
 
+    void setStatedSize(SizeHistory current) {
+        statedSize = current;
+        if (!peers.isOnRing() && !peers.getPeers().isEmpty()) {
+            updateAlarm.runWithin(UPDATE_DELAY);
+        }
+    }
+
     /** The stated count may be years old, so the peers' claims apply before anything relies on it. */
-    void startEpoch(SizeHistory stated) {
-        if (expectedSize.startEpoch(stated) && !peers.getPeers().isEmpty()) {
+    void startEpoch() {
+        if (expectedSize.startEpoch(statedSize) && !peers.getPeers().isEmpty()) {
             update();
         }
     }
@@ -93,6 +101,9 @@ final class NetworkSize {
         }
         if (peers.isOnRing()) {
             samples.add(new SizeEstimate.Sample(peers.getSelf().getLocation(), localEstimate));
+        } else if (histories.stream().anyMatch(history -> history.epoch() >= statedSize.epoch())) {
+            // Without a ring position there is no roster whose epoch would show the announcement.
+            expectedSize.startEpoch(statedSize);
         }
         SizeEstimate combined = SizeEstimate.combineSamples(samples);
         estimate = combined.size();

@@ -59,6 +59,7 @@ final class Quorum {
     private final Dialer dialer;
     private final int replicaCount;
     private final BooleanSupplier passesSizeTest;
+    private final Runnable epochListener;
     private final UnreachableNodes unreachableNodes;
     private final Runnable changeListener;
     private final Roster roster;
@@ -77,6 +78,10 @@ final class Quorum {
     private int bulletinSequence;
     private int statedEpoch;
     private int announcedEpoch;
+
+    /** The latest epoch in which this node has seen a working network. */
+    private int foundedEpoch;
+
     private long statedAtNanos;
     private boolean wasFounding;
     private boolean foundsAgain;
@@ -94,7 +99,7 @@ final class Quorum {
     /** The peers that already had the quorum when they linked to this node, since it was last intact. */
     private final Set<NodeId> continuingIds = new HashSet<>(0);
 
-    /** {@code changeListener} runs after a change of a getter. */
+    /** {@code epochListener} runs before a stated node count applies, and {@code changeListener} after a getter changes. */
     Quorum(
             Host host,
             PeerTable peers,
@@ -102,6 +107,7 @@ final class Quorum {
             int replicaCount,
             SavedEvidence.Roster saved,
             BooleanSupplier passesSizeTest,
+            Runnable epochListener,
             UnreachableNodes unreachableNodes,
             Runnable changeListener) {
         this.host = host;
@@ -109,6 +115,7 @@ final class Quorum {
         this.dialer = dialer;
         this.replicaCount = replicaCount;
         this.passesSizeTest = passesSizeTest;
+        this.epochListener = epochListener;
         this.unreachableNodes = unreachableNodes;
         this.changeListener = changeListener;
         this.roster = new Roster(peers, saved);
@@ -188,6 +195,7 @@ final class Quorum {
                 && (peerPhases.isEmpty() || peerPhases.equals(List.of(RosterPhase.ESTABLISHED)))) {
             return;
         }
+        epochListener.run();
         epoch = statedEpoch;
         revision++;
         if (phase == RosterPhase.ESTABLISHED
@@ -199,16 +207,36 @@ final class Quorum {
         }
     }
 
-    /** A restarted node may be on another side of a partition, so it does not pass on an earlier announcement. */
+    /**
+     * A node may change to another side of a partition. So it passes on no announcement from before its start, and
+     * unless it is a founder, none that has already taken effect.
+     */
     private int getAdvertisedEpoch() {
-        return phase == RosterPhase.ESTABLISHED || epoch > savedEpoch || epoch == announcedEpoch ? epoch : 0;
+        boolean isForwarded = (epoch > savedEpoch || epoch == announcedEpoch)
+                && (phase == RosterPhase.FOUNDING || epoch > foundedEpoch);
+        return phase == RosterPhase.ESTABLISHED || isForwarded ? epoch : 0;
+    }
+
+    private void updateFoundedEpoch() {
+        if (foundedEpoch < statedEpoch
+                && peers.getPeers().stream()
+                                .filter(peer -> peer.getQuorumNotice() instanceof QuorumNotice received
+                                        && received.epoch() >= statedEpoch
+                                        && (received.phase() == RosterPhase.ESTABLISHED
+                                                || (received.phase() == RosterPhase.FOUNDING && received.level() > 0)))
+                                .count()
+                        >= SPONSOR_COUNT) {
+            foundedEpoch = statedEpoch;
+        }
     }
 
     void onPeerChanged(Peer peer) {
         if (!peers.isOnRing()) {
             if (announcedEpoch > 0) {
+                updateFoundedEpoch();
+                int forwardedEpoch = announcedEpoch > foundedEpoch ? announcedEpoch : 0;
                 peer.sendQuorumNoticeIfChanged(
-                        new QuorumNotice(RosterPhase.NEW, announcedEpoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE));
+                        new QuorumNotice(RosterPhase.NEW, forwardedEpoch, 0, QuorumNotice.NO_SPONSOR_DISTANCE));
             }
             return;
         }
@@ -297,6 +325,7 @@ final class Quorum {
         boolean dependedOnSponsors = dependsOnSponsors();
         int previousRevision = revision;
         startEpochIfAnnounced();
+        updateFoundedEpoch();
         observedSizeTest = passesSizeTest.getAsBoolean();
         List<QuorumNotice> received = peers.getPeers().stream()
                 .filter(Peer::isOnRing)

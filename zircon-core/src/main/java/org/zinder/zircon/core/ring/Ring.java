@@ -75,6 +75,7 @@ public final class Ring implements RingView {
                 replicaCount,
                 savedState.evidence().roster(),
                 networkSize::isIntact,
+                networkSize::startEpoch,
                 ringLinks.getUnreachableNodes(),
                 this::notifyChanged);
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
@@ -197,18 +198,14 @@ public final class Ring implements RingView {
         quorum.onBulletinAnnounced();
     }
 
-    /** If {@code bulletin} states a new node count, the node replaces its roster once it hears of the announcement. */
+    /** A new node count in {@code bulletin} replaces the roster and the size history once its announcement arrives. */
     public void startRosterEpoch(Bulletin bulletin) {
+        networkSize.setStatedSize(bulletin.statedSize());
         quorum.applyBulletin(bulletin);
     }
 
     public SizeHistory getSizeHistory() {
         return networkSize.getHistory();
-    }
-
-    /** Applies the node count that the authority stated, unless this node has applied it before. */
-    public void startSizeEpoch(SizeHistory stated) {
-        networkSize.startEpoch(stated);
     }
 
     @Override

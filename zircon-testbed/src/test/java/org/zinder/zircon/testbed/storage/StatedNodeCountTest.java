@@ -9,10 +9,12 @@ import static org.zinder.zircon.testbed.storage.DenialEvidenceTest.createNodes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
@@ -101,6 +103,101 @@ class StatedNodeCountTest {
             network.partition(cutOff, PartitionDirection.BOTH);
             moved.start();
             network.runFor(Duration.ofSeconds(30));
+            added.forEach(SimulatedNode::start);
+            network.runFor(SETTLE_TIME);
+
+            assertThat(archive.insertChunk(added.getFirst())).isFalse();
+        }
+    }
+
+    @Test
+    void excessiveNodeCountInAnInviteCutsOffNoNode() {
+        try (Archive archive = createArchive(20)) {
+            startWithBulletin(createNodes(archive.network, 1), signNodeCount(200));
+            archive.network.runFor(SETTLE_TIME);
+
+            assertOrdinaryWorkSucceeds(archive);
+        }
+    }
+
+    @Test
+    void readerAppliesANodeCountThatWasAnnouncedAtAnotherNode() {
+        try (Archive archive = createArchive(48)) {
+            SimulatedNetwork network = archive.network;
+            SimulatedNode reader = network.addNode(Role.READER);
+            network.runFor(SETTLE_TIME);
+            network.getNodes().subList(16, 48).forEach(SimulatedNode::crash);
+            network.runFor(SETTLE_TIME);
+            assertThat(reader.getProtocolNode().getStatus().networkIntact()).isFalse();
+
+            network.getNodes().getFirst().getProtocolNode().announceBulletin(signNodeCount(16));
+            network.runFor(SETTLE_TIME);
+
+            assertThat(reader.getProtocolNode().getStatus().networkIntact()).isTrue();
+        }
+    }
+
+    @Test
+    void establishedNodesThatChangeSidesDoNotCarryTheAnnouncement() {
+        assertSideChangeFoundsNoSecondNetwork(network -> {
+            network.runFor(SETTLE_TIME);
+            return network.getNodes().subList(18, 20);
+        });
+    }
+
+    @Test
+    void joiningNodeThatChangesSidesDoesNotCarryTheAnnouncement() {
+        assertSideChangeFoundsNoSecondNetwork(network -> {
+            network.runFor(Duration.ofSeconds(3));
+            SimulatedNode joining = network.addNode(Role.PUBLISHER);
+            network.runFor(Duration.ofSeconds(25));
+            return List.of(joining);
+        });
+    }
+
+    @Test
+    void announcingReaderThatChangesSidesDoesNotCarryTheAnnouncement() {
+        assertSideChangeFoundsNoSecondNetwork(network -> {
+            SimulatedNode reader = network.addNode(Role.READER);
+            network.runFor(SETTLE_TIME);
+            reader.getProtocolNode().announceBulletin(signNodeCount(20));
+            network.runFor(SETTLE_TIME);
+            return List.of(reader);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A founder passes the announcement to every side that it reaches",
+            withExceptions = AssertionError.class)
+    void founderThatReachesBothSidesFoundsNoSecondNetwork() {
+        assertSideChangeFoundsNoSecondNetwork(1, network -> {
+            network.runFor(Duration.ofSeconds(5));
+            return List.of();
+        });
+    }
+
+    private static void assertSideChangeFoundsNoSecondNetwork(
+            Function<SimulatedNetwork, List<SimulatedNode>> selectMovedNodes) {
+        assertSideChangeFoundsNoSecondNetwork(0, selectMovedNodes);
+    }
+
+    /** {@code bridgeCount} nodes reach both sides until {@code selectMovedNodes} returns. */
+    private static void assertSideChangeFoundsNoSecondNetwork(
+            int bridgeCount, Function<SimulatedNetwork, List<SimulatedNode>> selectMovedNodes) {
+        try (Archive archive = createArchive(20)) {
+            SimulatedNetwork network = archive.network;
+            List<SimulatedNode> added = createNodes(network, 14);
+            List<SimulatedNode> cutOff = new ArrayList<>(network.getNodes().subList(0, 3));
+            cutOff.addAll(added);
+            network.partition(
+                    cutOff, PartitionDirection.BOTH, network.getNodes().subList(3, 3 + bridgeCount));
+            network.runFor(SETTLE_TIME);
+            network.getNodes().get(4).getProtocolNode().announceBulletin(signNodeCount(20));
+
+            cutOff.addAll(selectMovedNodes.apply(network));
+            network.partition(cutOff, PartitionDirection.BOTH);
+            network.runFor(SETTLE_TIME);
             added.forEach(SimulatedNode::start);
             network.runFor(SETTLE_TIME);
 
