@@ -88,4 +88,19 @@ class EpubBrowserTest extends BrowserTestBase {
 
         browser.waitForFrameText(expectedText);
     }
+
+    @ParameterizedTest
+    @CsvSource({"text/C#.xhtml", "text/a%20b.xhtml"})
+    void unescapedManifestReferenceLosesNoChapter(String path) throws IOException {
+        Map<String, byte[]> files = EpubFixture.createFiles(3, createChapter("Literal name"));
+        files.put("book/" + path, files.remove("book/text/part 1.xhtml"));
+        String manifest = new String(files.get("book/package.opf"), UTF_8);
+        files.put(
+                "book/package.opf",
+                manifest.replace("text/part%201.xhtml", path).getBytes(UTF_8));
+
+        openFile("book.epub", EpubFixture.createArchive(files));
+
+        browser.waitForFrameText("Literal name");
+    }
 }

@@ -45,6 +45,15 @@ class TextBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void twoCarriageReturnsAndALineFeedEndOneLine() throws IOException {
+        openFile("table.csv", "a;b\r\r\n1;2\r\r3;4\r".getBytes(UTF_8));
+        browser.waitForText("pre.text", "3;4");
+
+        assertThat(browser.evaluateScript("document.querySelector('pre.text').textContent"))
+                .isEqualTo("a;b\n1;2\n\n3;4\n");
+    }
+
+    @Test
     void undeclaredEncodingIsReportedAndCanBeChosen() throws IOException {
         openFile("a.txt", CHINESE.getBytes(GBK));
         chooseEncoding("gbk", CHINESE);

@@ -2,7 +2,9 @@
 
 import { formatBytes } from "./dom.js";
 import { findDeclaredEncoding } from "./markup-parser.js";
-import { findBasePath, findEmbeddedReference, isEmbeddedImage, replaceStyleUrls, resolveReference } from "./references.js";
+import {
+  encodePath, findBasePath, findEmbeddedReference, isEmbeddedImage, replaceStyleUrls, resolveReference,
+} from "./references.js";
 import { encodeDataUrl } from "./resource-loader.js";
 import { listFileReferences } from "./svg-drawing.js";
 import { selectEncoding } from "./text-encoding.js";
@@ -27,6 +29,15 @@ export class EpubArchive {
 
   hasFile(path) {
     return this.#zip.file(path) !== null;
+  }
+
+  /** As `resolveReference`. If that names no file, tries `reference` as an unescaped path, such as `C#.xhtml` or `C#.xhtml#start`. */
+  resolveTarget(reference, basePath) {
+    const target = resolveReference(reference, basePath);
+    if (target === null || this.hasFile(target.path)) return target;
+    return [encodePath(reference), reference.replace(/^.*(?=#)/s, encodePath)]
+      .map((escaped) => resolveReference(escaped, basePath))
+      .find((candidate) => candidate !== null && this.hasFile(candidate.path)) ?? target;
   }
 
   requireFile(path) {
@@ -105,7 +116,7 @@ export class EpubArchive {
   }
 
   #findPath(reference, basePath) {
-    const target = reference === "" ? null : resolveReference(reference, basePath);
+    const target = reference === "" ? null : this.resolveTarget(reference, basePath);
     return target !== null && this.hasFile(target.path) ? target.path : null;
   }
 

@@ -32,7 +32,7 @@ async function readBook(archive) {
     const reference = selectElements(`manifest item${selector}`)[0]?.getAttribute("href");
     if (!reference) return undefined;
     // Without "./", a name such as `Part2:b.xhtml` has a URL scheme.
-    const relativePath = resolveReference(`./${reference}`, packagePath)?.path;
+    const relativePath = archive.resolveTarget(`./${reference}`, packagePath)?.path;
     return relativePath && archive.hasFile(relativePath) ? relativePath : resolveReference(reference, packagePath)?.path;
   };
   const paths = selectElements("spine itemref").map((item) => getItemPath(`[id="${CSS.escape(item.getAttribute("idref"))}"]`));
@@ -43,7 +43,7 @@ async function readBook(archive) {
     sections: paths.map((path, index) => (path ? createSection(archive, path) : createMissingSection(index))),
     getAttachment: (path) => createAttachment(archive, path),
     outline: outlinePath && archive.hasFile(outlinePath) ? parseOutline(await archive.readText(outlinePath)) : [],
-    resolveOutlineEntry: ({ reference }) => (reference ? resolveReference(reference, outlinePath) : null),
+    resolveOutlineEntry: ({ reference }) => (reference ? archive.resolveTarget(reference, outlinePath) : null),
   };
 }
 

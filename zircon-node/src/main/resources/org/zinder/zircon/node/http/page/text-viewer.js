@@ -27,15 +27,15 @@ export async function showText(viewer, file, { state, cache, reportError, signal
       .finally(() => (moreButton.disabled = false));
   });
   let decoder;
-  let endsWithCarriageReturn;
+  let pendingText;
 
   function appendRange(bytes, index) {
     const decoded = decoder.decode(bytes, { stream: !isComplete(index + 1) });
     menu.checkText(decoded);
-    // A browser does not break a line at CR. A range can end between the CR and the LF of one line break.
-    const remainder = index > 0 && endsWithCarriageReturn ? decoded.replace(/^\n/, "") : decoded;
-    endsWithCarriageReturn = decoded.endsWith("\r");
-    appendLines(text, remainder.replace(/\r\n?/g, "\n"));
+    // A browser does not break a line at CR. A range can end inside a CR LF or CR CR LF, each of which is one line break.
+    const joined = (index > 0 ? pendingText : "") + decoded;
+    pendingText = isComplete(index + 1) ? "" : /\r*$/.exec(joined.slice(-2))[0];
+    appendLines(text, joined.slice(0, joined.length - pendingText.length).replace(/\r\r?\n|\r/g, "\n"));
     moreButton.hidden = isComplete(index + 1);
   }
 
