@@ -145,9 +145,6 @@ class TransferCommandsTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    @ExpectedToFail(
-            value = "recovery deletes the staged file before it has copied it",
-            withExceptions = AssertionError.class)
     void failedRecoveryKeepsTheStagedBytes() throws Exception {
         Files.write(directory.resolve("a.bin"), new byte[400_000]);
         String link =
@@ -155,15 +152,26 @@ class TransferCommandsTest {
         // The file size limits stand for a full disk, and mv for a failed final rename.
         String script = "(ulimit -f 200; \"$@\"); cd zircon-*.part && mv content replacement && cd .."
                 + " && { (ulimit -f 100; \"$@\"); cat zircon-*.part/* >staged; }";
-        ProcessBuilder builder = NodeJvm.createProcessBuilder(
-                List.of(),
-                ZirconCommand.class.getName(),
-                List.of("get", link, "--data-dir", readerDirectory, "-o", "out"));
-        builder.command().addAll(0, List.of("bash", "-c", script, "bash"));
 
-        builder.directory(directory.toFile()).start().waitFor();
+        runGetScript(script, link);
 
         assertThat(Files.size(directory.resolve("staged"))).isGreaterThanOrEqualTo(200 * 1024);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @ExpectedToFail(
+            value = "the repeat takes the finished download for a directory to save into",
+            withExceptions = AssertionError.class)
+    void repeatAfterTheFinalRenameSavesNoSecondCopy() throws Exception {
+        Files.writeString(Files.createDirectory(directory.resolve("source")).resolve("a.txt"), "a");
+        String link = runProcess("", "put", "source", "--data-dir", publisherDirectory)
+                .getOutput();
+
+        // Like a late signal, a failed write to stdout ends the command after its final rename.
+        runGetScript("\"$@\" >/dev/full || \"$@\"", link);
+
+        assertThat(directory.resolve("out/source")).doesNotExist();
     }
 
     @Test
@@ -515,6 +523,16 @@ class TransferCommandsTest {
                 .redirectError(directory.resolve("stderr").toFile());
         builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
         return builder;
+    }
+
+    /** The arguments of {@code script} are the command {@code get LINK -o out}. */
+    private void runGetScript(String script, String link) throws IOException, InterruptedException {
+        ProcessBuilder builder = NodeJvm.createProcessBuilder(
+                List.of(),
+                ZirconCommand.class.getName(),
+                List.of("get", link, "--data-dir", readerDirectory, "-o", "out"));
+        builder.command().addAll(0, List.of("bash", "-c", script, "bash"));
+        builder.directory(directory.toFile()).start().waitFor();
     }
 
     private Outcome runProcess(String stdin, String... arguments) throws IOException, InterruptedException {

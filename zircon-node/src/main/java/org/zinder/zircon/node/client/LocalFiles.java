@@ -66,21 +66,26 @@ public final class LocalFiles {
 
     /** Renames {@code source} over {@code destination}, and keeps the permissions and the group of a file that is there. */
     static void replaceFile(Path source, Path destination) throws IOException {
-        PosixFileAttributeView view = Files.getFileAttributeView(destination, PosixFileAttributeView.class);
-        if (view != null && Files.isRegularFile(destination, NOFOLLOW_LINKS)) {
+        copyPermissions(destination, source);
+        Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Gives {@code file} the permissions, the group and the ACL of {@code template}, if that is a regular file. */
+    static void copyPermissions(Path template, Path file) throws IOException {
+        PosixFileAttributeView view = Files.getFileAttributeView(template, PosixFileAttributeView.class);
+        if (view != null && Files.isRegularFile(template, NOFOLLOW_LINKS)) {
             PosixFileAttributes attributes = view.readAttributes();
             Set<PosixFilePermission> permissions = attributes.permissions();
-            boolean hasSameGroup = trySetGroup(source, attributes.group());
-            if (!PosixAcl.tryCopyAcl(destination, source) || !hasSameGroup) {
+            boolean hasSameGroup = trySetGroup(file, attributes.group());
+            if (!PosixAcl.tryCopyAcl(template, file) || !hasSameGroup) {
                 // The lost group or ACL may have denied access to some of the other users.
                 permissions.removeAll(PosixFilePermissions.fromString("---rwxrwx"));
             }
             // A file system without permissions gives all files the same ones, and refuses to set any.
-            if (!permissions.equals(Files.getPosixFilePermissions(source))) {
-                Files.setPosixFilePermissions(source, permissions);
+            if (!permissions.equals(Files.getPosixFilePermissions(file))) {
+                Files.setPosixFilePermissions(file, permissions);
             }
         }
-        Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Returns false if the user is not a member of {@code group}. */

@@ -77,22 +77,23 @@ final class StagingDirectory implements AutoCloseable {
     /** Undoes an interrupted {@link #moveContentTo}, so that the content shares neither inode nor permissions with a user's file. */
     void recoverContent() throws IOException {
         Path content = getContentPath();
+        Path replacement = getReplacementPath();
+        if (Files.isRegularFile(replacement, NOFOLLOW_LINKS)
+                && Files.isReadable(replacement)
+                && Files.notExists(content, NOFOLLOW_LINKS)) {
+            // A copy would need the space twice, so an empty file supplies the permissions, group and ACL of a new one.
+            Path template = path.resolve("template");
+            LocalFiles.deleteRecursively(template);
+            LocalFiles.copyPermissions(Files.createFile(template), replacement);
+            Files.delete(template);
+            Files.move(replacement, content);
+        }
+        LocalFiles.deleteRecursively(replacement);
         if (Files.isRegularFile(content, NOFOLLOW_LINKS)
                 && path.getFileSystem().supportedFileAttributeViews().contains("unix")
                 && (int) Files.getAttribute(content, "unix:nlink", NOFOLLOW_LINKS) > 1) {
             Files.delete(content);
         }
-        Path replacement = getReplacementPath();
-        if (Files.isRegularFile(replacement, NOFOLLOW_LINKS)
-                && Files.isReadable(replacement)
-                && Files.notExists(content, NOFOLLOW_LINKS)) {
-            // A copy of a stream has the permissions, group and ACL of a new file.
-            try (InputStream bytes = Files.newInputStream(replacement, NOFOLLOW_LINKS)) {
-                Files.delete(replacement);
-                FileErrors.runWithPath(content, () -> Files.copy(bytes, content));
-            }
-        }
-        LocalFiles.deleteRecursively(replacement);
     }
 
     /** Holds the complete file while it gets the permissions of the one that it replaces. */
