@@ -14,6 +14,7 @@ import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.placement.NeighborClient;
 import org.zinder.zircon.core.placement.NeighborView;
 import org.zinder.zircon.core.placement.NodeSet;
+import org.zinder.zircon.core.placement.Placement;
 import org.zinder.zircon.core.placement.ViewTracker;
 
 /**
@@ -48,20 +49,25 @@ public final class InsertNotifier {
             ChunkKey key,
             List<Long> recipientLocations,
             Consumer<Boolean> callback) {
-        if (recipientLocations.isEmpty()) {
-            callback.accept(true);
-            return;
-        }
         NeighborView view = views.getView();
         long location = key.getLocation();
-        NodeSet nonRecipients = view.getOtherNodes()
-                .filter(index ->
-                        !recipientLocations.contains(view.getNode(index).location()));
-        NodeSet omittedNodes = views.selectAdvertisedReplicas(location).intersect(nonRecipients);
+        Placement placement = view.getPlacement(location);
+        NodeSet replicas = views.selectAdvertisedReplicas(location);
+        NodeSet nonRecipients = recipientLocations.isEmpty()
+                ? NodeSet.EMPTY
+                : view.getOtherNodes()
+                        .filter(index ->
+                                !recipientLocations.contains(view.getNode(index).location()));
+        NodeSet omittedNodes = replicas.intersect(nonRecipients);
         NodeSet notified = omittedNodes;
         if (notified.size() + views.countRecentLosses(ColorSet.ALL) >= MIN_OMITTED_COUNT_FOR_SUCCESSORS) {
-            notified =
-                    notified.with(view.getPlacement(location).getNeighborhood().intersect(nonRecipients));
+            notified = notified.with(placement.getNeighborhood().intersect(nonRecipients));
+        }
+        if (!placement.getReplicaSet().contains(NeighborView.SELF_INDEX)) {
+            // The coordinator may lie about its recipients. Of two colors without a replica's copy, one has two
+            // substitutes.
+            notified = notified.with(
+                    replicas.intersect(view.getNodes(ColorSet.of(view.getSelf().color()))));
         }
         StorageNotice notice = new StorageNotice.ChunkStored(location);
         notified.forEach(index -> view.getNeighbor(index).send(notice, TrafficClass.CONTROL));

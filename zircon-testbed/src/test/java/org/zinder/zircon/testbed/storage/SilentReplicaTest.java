@@ -253,6 +253,36 @@ class SilentReplicaTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicasThatALyingCoordinatorOmittedDoNotDenyTheChunk(boolean areNamedAsRecipients) {
+        try (Archive archive = createArchive()) {
+            Chunk chunk = archive.createChunk();
+            List<SimulatedNode> replicas = archive.listReplicaSet(chunk.getKey());
+            List<SimulatedNode> omitted = listFaultyReplicas(archive, chunk.getKey());
+            SimulatedNode liar = replicas.stream()
+                    .filter(node -> !omitted.contains(node))
+                    .findFirst()
+                    .orElseThrow();
+            StorageQuery store = new StorageQuery.Store(
+                    SimulatedCryptography.stampChunk(chunk),
+                    areNamedAsRecipients
+                            ? replicas.stream()
+                                    .map(node -> node.getMember().getLocation())
+                                    .toList()
+                            : List.of());
+
+            archive.listClosestNodes(chunk.getKey(), 5).stream()
+                    .filter(node -> !replicas.contains(node))
+                    .forEach(node -> getTap(liar).sendRequest(getLink(liar, node), store, _ -> {}));
+            archive.network.runFor(Duration.ofSeconds(2));
+
+            assertThat(omitted)
+                    .map(node -> probeKey(archive, liar, node, chunk.getKey()))
+                    .containsOnly(KeyState.LISTED);
+        }
+    }
+
     @Test
     void keyIsListedOnlyAfterTwoNeighborsHaveReportedIt() {
         try (Archive archive = createArchive()) {
