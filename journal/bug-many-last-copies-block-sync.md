@@ -1,12 +1,16 @@
-# Many last copies with a retired stamp key keep a neighbor from syncing (open)
+# Many last copies with a retired stamp key kept a neighbor from syncing
 
-**Found by** an independent review of repair, and reproduced in the simulator only.
+**Found by** an independent review of repair.
 
-**How it shows.** One of 16 nodes alone holds 14,000 chunks with a retired stamp and no proof. A restarted neighbor is not synced 10 minutes later. With 1,000 it is.
+**How it showed.** One of 16 simulated nodes alone held 14,000 chunks with a retired stamp and no proof. A restarted neighbor was not synced 10 minutes later.
 
-**Cause.** A reconciliation lists at most 8,192 keys of a sole holder, and is inconclusive beyond that. Pulls normally lower the number, but
+**Cause.** A reconciliation listed at most 8,192 keys of a sole holder, and was inconclusive beyond that. Pulls normally lower the number, but
 [these copies are refused](bug-retired-stamp-evidence.md#what-remains-and-why).
 
-**Not built.** Ignoring that holder would deny saved chunks. The node would have to abstain on only the arc that it did not list, and take no custody of it.
+**Fix.** The limit now applies only to pulls. Of further keys, a separate list keeps the location and the holder, so the node neither denies them
+nor lets them displace other keys. If that holder also uses up its 1,200 steps, it counts as failed, and the node abstains on the rest of its range.
+A node that is already synced with a complete list keeps that one, so a liar cannot make it abstain this way.
 
-**Test.** `RetiredStampTest.nodeSyncsBesideAHolderOfManyLastCopiesWithoutProofs` is expected to fail.
+**Cost.** 12 bytes for each further key, up to 18 MiB per list. Each reconciliation lists those keys again.
+
+**Test.** `RetiredStampTest.nodeSyncsBesideAHolderOfManyLastCopiesWithoutProofs`.

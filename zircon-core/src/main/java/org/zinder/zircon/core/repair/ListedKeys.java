@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -43,6 +44,7 @@ final class ListedKeys {
 
     private final NeighborView view;
     private final long origin;
+    private final int maxKeyCount;
     private final List<ChunkKey> keys = new ArrayList<>();
     private final List<NodeSet> holderSets = new ArrayList<>();
 
@@ -54,7 +56,15 @@ final class ListedKeys {
     private long[] locations = new long[0];
     private @Nullable List<HolderGroup> holderGroups;
 
+    /** Separate, so that the keys that one neighbor invents displace no others. It keeps only locations and holders. */
+    private @Nullable ListedKeys overflowKeys;
+
     ListedKeys(NeighborView view, long origin) {
+        this(view, origin, MAX_KEY_COUNT);
+    }
+
+    private ListedKeys(NeighborView view, long origin, int maxKeyCount) {
+        this.maxKeyCount = maxKeyCount;
         this.view = view;
         this.origin = origin;
     }
@@ -63,7 +73,7 @@ final class ListedKeys {
     void addKey(ChunkKey key, NodeSet holders, boolean provenSaved) {
         int index = holderSets.size();
         holderGroups = null;
-        if (index == MAX_LOCATION_COUNT || distinctHolderSets.size() == MAX_KEY_COUNT) {
+        if (truncated || index == MAX_LOCATION_COUNT || distinctHolderSets.size() == MAX_KEY_COUNT) {
             truncated = true;
             return;
         }
@@ -73,9 +83,30 @@ final class ListedKeys {
             locations = Arrays.copyOf(locations, Math.min(MAX_LOCATION_COUNT, 2 * index + 16));
         }
         locations[index] = key.getLocation();
-        if (index < MAX_KEY_COUNT) {
+        if (index < maxKeyCount) {
             keys.add(key);
         }
+    }
+
+    /** Like {@link #addKey}, for a key that is not proven saved and exceeds the limit of its only holder. */
+    void addOverflowKey(ChunkKey key, NodeSet holders) {
+        if (overflowKeys == null) {
+            overflowKeys = new ListedKeys(view, origin, 0);
+        }
+        overflowKeys.addKey(key, holders, false);
+    }
+
+    /** Makes {@link #isTruncatedAt} true from the last overflow key on. There must be one. */
+    void truncateOverflowKeys() {
+        Objects.requireNonNull(overflowKeys).truncated = true;
+    }
+
+    boolean hasTruncatedOverflowKeys() {
+        return overflowKeys != null && overflowKeys.truncated;
+    }
+
+    boolean hasOverflowKeys() {
+        return overflowKeys != null;
     }
 
     /** Whether two nodes have listed {@code key} at once, now or earlier. */
@@ -105,7 +136,7 @@ final class ListedKeys {
     }
 
     boolean isListed(long location) {
-        return findIndex(location) >= 0;
+        return findIndex(location) >= 0 || (overflowKeys != null && overflowKeys.isListed(location));
     }
 
     /** Whether at least two nodes listed the key at {@code location}. */
@@ -187,14 +218,15 @@ final class ListedKeys {
 
     /** Whether keys at {@code location} were dropped for lack of space. */
     boolean isTruncatedAt(long location) {
-        return truncated && !isBefore(location, locations[holderSets.size() - 1]);
+        return (truncated && !isBefore(location, locations[holderSets.size() - 1]))
+                || (overflowKeys != null && overflowKeys.isTruncatedAt(location));
     }
 
     /** The nodes of {@code currentView} that listed the key at {@code location}. */
     NodeSet findHolders(long location, NeighborView currentView) {
         int index = findIndex(location);
         if (index < 0) {
-            return NodeSet.EMPTY;
+            return overflowKeys == null ? NodeSet.EMPTY : overflowKeys.findHolders(location, currentView);
         }
         NodeSet holders = holderSets.get(index);
         return currentView.selectNodes(neighbor -> {

@@ -34,7 +34,7 @@ final class Reconciliation {
 
     private static final long UNCHARGED_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SOLE_STEP_CHARGE_NANOS = Duration.ofMillis(100).toNanos();
-    /** Limits the keys that one neighbor can invent to half of the pull queue. */
+    /** Limits the keys that one neighbor can invent to half of the pull queue. Further ones are only listed. */
     private static final int MAX_SOLE_KEY_COUNT = 8192;
     /** No honest node has more keys in so short an arc than fit one list. */
     private static final long MIN_SPLIT_SPAN = 1 << 16;
@@ -46,6 +46,9 @@ final class Reconciliation {
     private final NodeSet excludedNodes;
     private final Consumer<Reconciliation> callback;
     private final ListedKeys previousKeys;
+    /** A synced node keeps its complete list instead, so that a liar cannot make it abstain. */
+    private final boolean allowsTruncation;
+
     private final RepairPlan plan;
     private final Deque<ArcSplitter.Step> steps = new ArrayDeque<>();
     private final long[] chargedNanos;
@@ -54,9 +57,9 @@ final class Reconciliation {
     private NodeSet failedNodes = NodeSet.EMPTY;
     private NodeSet exhaustedNodes = NodeSet.EMPTY;
 
-    Reconciliation(
-            RepairContext context, NodeSet excludedNodes, ListedKeys previousKeys, Consumer<Reconciliation> callback) {
-        this.previousKeys = previousKeys;
+    Reconciliation(RepairContext context, NodeSet excludedNodes, SyncState sync, Consumer<Reconciliation> callback) {
+        this.previousKeys = sync.getListedKeys();
+        this.allowsTruncation = !sync.isSynced() || previousKeys.hasTruncatedOverflowKeys();
         this.excludedNodes = excludedNodes;
         this.context = context;
         this.view = context.getView();
@@ -87,9 +90,11 @@ final class Reconciliation {
         return plan;
     }
 
-    /** Whether every neighbor was compared over the whole range. */
+    /** Whether every neighbor was compared over the whole range, and no key was left to a later plan. */
     boolean isComplete() {
-        return failedNodes.isEmpty() && exhaustedNodes.isEmpty();
+        return failedNodes.isEmpty()
+                && exhaustedNodes.isEmpty()
+                && !plan.getListedKeys().hasOverflowKeys();
     }
 
     /**
@@ -221,10 +226,11 @@ final class Reconciliation {
     }
 
     private void addMissingKey(ChunkKey key, NodeSet holders) {
-        if (holders.size() == 1 && ++soleKeyCounts[holders.getFirst()] > MAX_SOLE_KEY_COUNT) {
-            exhaustedNodes = exhaustedNodes.with(holders);
+        boolean provenSaved = isProvenSaved(key, holders);
+        if (!provenSaved && ++soleKeyCounts[holders.getFirst()] > MAX_SOLE_KEY_COUNT) {
+            plan.getListedKeys().addOverflowKey(key, holders);
         } else {
-            plan.addMissingKey(key, holders, isProvenSaved(key, holders));
+            plan.addMissingKey(key, holders, provenSaved);
         }
     }
 
@@ -238,7 +244,15 @@ final class Reconciliation {
 
     private void chargeNode(int index, long nanos) {
         chargedNanos[index] += nanos;
-        if (chargedNanos[index] > MAX_CHARGED_NANOS) {
+        if (chargedNanos[index] <= MAX_CHARGED_NANOS) {
+            return;
+        }
+        if (allowsTruncation && soleKeyCounts[index] > MAX_SOLE_KEY_COUNT) {
+            // Pulls may never lower the count, so the node syncs without this holder and abstains on the remaining
+            // range.
+            failedNodes = failedNodes.with(index);
+            plan.getListedKeys().truncateOverflowKeys();
+        } else {
             exhaustedNodes = exhaustedNodes.with(index);
         }
     }

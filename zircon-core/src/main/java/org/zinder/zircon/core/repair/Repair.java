@@ -249,8 +249,7 @@ public final class Repair {
         sync.onReconciliationStarted();
         upgradeDelay.onReconciliationStarted();
         NodeSet quarantined = context.getView().selectNodes(health::isQuarantined);
-        Reconciliation reconciliation =
-                new Reconciliation(context, quarantined, sync.getListedKeys(), this::pollCustody);
+        Reconciliation reconciliation = new Reconciliation(context, quarantined, sync, this::pollCustody);
         // A pass without replica arcs ends at once, and must not change the view inside the tracker's callback.
         context.host().scheduler().schedule(0, reconciliation::runNextStep);
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Cryptography;
@@ -19,9 +20,11 @@ import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.Answer;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
+import org.zinder.zircon.core.message.StorageAnswer.Comparison;
 import org.zinder.zircon.core.message.StorageAnswer.KeyState;
 import org.zinder.zircon.core.message.StorageQuery;
 import org.zinder.zircon.core.model.ChunkKey;
+import org.zinder.zircon.core.model.KeySummary;
 import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Opaque;
 import org.zinder.zircon.core.model.Role;
@@ -146,15 +149,18 @@ class RetiredStampTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a reconciliation lists at most 8,192 keys of a sole holder, and these are never pulled",
-            withExceptions = AssertionError.class)
-    void nodeSyncsBesideAHolderOfManyLastCopiesWithoutProofs() {
+    /** With {@code countFactor} 75, the summaries are those of 1.5 million keys, which exceed the steps of a reconciliation. */
+    @ParameterizedTest
+    @CsvSource({"14000, 1", "20000, 75"})
+    void nodeSyncsBesideAHolderOfManyLastCopiesWithoutProofs(int keyCount, int countFactor) {
         try (Archive archive = new Archive(16, 16)) {
             replaceStampKey(archive);
             SimulatedNode holder = archive.network.getNodes().getFirst();
-            for (int count = 0; count < 14_000; count++) {
+            if (countFactor > 1) {
+                ByzantineStorageNode.install(holder, (query, answer) -> multiplyKeyCounts(query, answer, countFactor));
+                archive.network.runFor(Duration.ofMinutes(1));
+            }
+            for (int count = 0; count < keyCount; count++) {
                 holder.getChunkStore().putChunk(SimulatedCryptography.stampChunk(archive.createChunk()));
             }
             SimulatedNode node = archive.network.getNodes().getLast();
@@ -163,7 +169,42 @@ class RetiredStampTest {
             archive.network.runFor(Duration.ofMinutes(10));
 
             assertThat(node.getProtocolNode().getStatus().storage().synced()).isTrue();
+            List<ChunkKey> keys = new ArrayList<>();
+            holder.getChunkStore().forEachKey(keys::add);
+            List<Answer> listedStates = List.of(KeyState.LISTED, KeyState.DENIED);
+            assertThat(keys.stream()
+                            .filter(key -> key.getLocation() % 256 == 0
+                                    && archive.listReplicaSet(key).contains(node))
+                            .map(key -> sendQueries(
+                                    archive,
+                                    node,
+                                    List.of(
+                                            new StorageQuery.Probe(key),
+                                            new StorageQuery.Probe(new ChunkKey(key.getLocation() + 1, 0, 0, 0))))))
+                    .hasSameElementsAs(
+                            countFactor == 1
+                                    ? List.of(listedStates)
+                                    : List.of(listedStates, List.of(KeyState.UNKNOWN, KeyState.UNKNOWN)));
         }
+    }
+
+    private static Answer multiplyKeyCounts(StorageQuery query, Answer answer, int factor) {
+        if (!(query instanceof StorageQuery.Compare compare && answer instanceof Comparison comparison)) {
+            return answer;
+        }
+        List<KeySummary> parts = comparison.parts();
+        if (comparison.keys().size() * factor > Comparison.MAX_KEY_COUNT) {
+            KeySummary.Accumulator accumulator = new KeySummary.Accumulator(compare.arc(), Comparison.PART_COUNT);
+            comparison.keys().forEach(accumulator::addKey);
+            parts = accumulator.getSummaries();
+        }
+        return parts.isEmpty()
+                ? answer
+                : new Comparison(
+                        List.of(),
+                        parts.stream()
+                                .map(part -> new KeySummary(part.count() * factor, part.digest()))
+                                .toList());
     }
 
     /** No sweep runs between the pull and the second loss. */
