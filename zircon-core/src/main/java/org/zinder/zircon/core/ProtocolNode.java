@@ -59,6 +59,7 @@ public final class ProtocolNode {
     private final StateStore.SavedState initialState;
     private final Counters counters = new Counters();
     private final Alarm saveAlarm;
+    private final SaveMonitor saveMonitor;
     private final PeerTable peers;
     private final Router router;
     private final SeedList seeds;
@@ -88,6 +89,7 @@ public final class ProtocolNode {
         Dialer dialer = new Dialer(host, peers, counters, this::requestHolePunch);
         this.seeds = new SeedList(settings);
         this.ring = new Ring(host, peers, dialer, router, seeds, settings.replicaCount(), initialState, wiring);
+        this.saveMonitor = new SaveMonitor(host, saveAlarm, ring::setStateUnsaved);
         this.storage = new Storage(
                 host,
                 settings,
@@ -220,19 +222,18 @@ public final class ProtocolNode {
     private void saveState(Runnable onDurable) {
         savedSizeHistory = ring.getSizeHistory();
         savedRosterRevision = ring.getRosterRevision();
-        host.stateStore()
-                .save(
-                        new StateStore.SavedState(
-                                peers.isConfined() ? peers.getSelf().color() : peers.getCertifiedColor(),
-                                ring.getEntrySeed(),
-                                tunnels.listGuardSample(),
-                                ring.listKnownPeers(),
-                                savedSizeHistory,
-                                bulletins.findEncodedBulletin(),
-                                ring.getSeedToRedial(),
-                                tunnels.isConfinedVolunteer(),
-                                new SavedEvidence(ring.getSavedRoster(), storage.getSavedCustody())),
-                        onDurable);
+        saveMonitor.saveState(
+                new StateStore.SavedState(
+                        peers.isConfined() ? peers.getSelf().color() : peers.getCertifiedColor(),
+                        ring.getEntrySeed(),
+                        tunnels.listGuardSample(),
+                        ring.listKnownPeers(),
+                        savedSizeHistory,
+                        bulletins.findEncodedBulletin(),
+                        ring.getSeedToRedial(),
+                        tunnels.isConfinedVolunteer(),
+                        new SavedEvidence(ring.getSavedRoster(), storage.getSavedCustody())),
+                onDurable);
         saveAlarm.runWithin(SAVE_INTERVAL);
     }
 

@@ -117,6 +117,11 @@ public final class ViewTracker {
         return ring.isOnRing() && ring.isNetworkIntact();
     }
 
+    /** Whether the network may acknowledge inserts that this node would not know of after a restart. A founder is exempt. */
+    public boolean mayForgetInserts() {
+        return ring.isStateUnsaved() && ring.isQuorumDurable() && getRosterPhase() == RosterPhase.ESTABLISHED;
+    }
+
     public RosterPhase getRosterPhase() {
         return ring.getRosterPhase();
     }
@@ -149,6 +154,7 @@ public final class ViewTracker {
     /** Whether an insert would reach a majority of each color's live replica set, which every later denial needs too. */
     public boolean canAcknowledge(long location) {
         return canCoordinate(location)
+                && ring.isQuorumDurable()
                 && Color.ALL.stream()
                         .allMatch(color ->
                                 2 * countUnreachableReplicas(location, ColorSet.of(color)) < limits.getQuota());

@@ -32,6 +32,7 @@ final class RangeController {
     private final Runnable adjustListener;
     private final Alarm adjustAlarm;
     private final Alarm capacityAlarm;
+    private final Alarm advertiseAlarm;
     private final Backoff suspensionBackoff;
     private long radius = StorageRange.UNLIMITED_RADIUS;
     private long storedRadius;
@@ -41,6 +42,8 @@ final class RangeController {
     private int writeFailureCount;
     private boolean hasCapacity = true;
     private boolean suspended;
+    private boolean hasLastWriteFailed;
+    private boolean wasDiskUnwritable;
     private boolean adjusting;
 
     /** {@code adjustListener} runs after the radius was checked, whether or not it changed. */
@@ -51,6 +54,7 @@ final class RangeController {
         this.adjustListener = adjustListener;
         this.adjustAlarm = context.createAlarm(this::adjustRadius);
         this.capacityAlarm = context.createAlarm(this::pollCapacity);
+        this.advertiseAlarm = context.createAlarm(this::advertiseState);
         this.suspensionBackoff = new Backoff(
                 Duration.ofSeconds(10), Duration.ofMinutes(10), context.host().random());
     }
@@ -71,6 +75,8 @@ final class RangeController {
     }
 
     void onWriteFinished(ChunkKey key, boolean written) {
+        hasLastWriteFailed = !written;
+        checkDiskState();
         if (written) {
             writeFailureCount = 0;
             suspensionBackoff.reset();
@@ -80,6 +86,26 @@ final class RangeController {
             suspendRange();
         }
         onStoreChanged();
+    }
+
+    boolean hasLastWriteFailed() {
+        return hasLastWriteFailed;
+    }
+
+    /** Called after a possible change of {@link ViewTracker#mayForgetInserts}. */
+    void checkDiskState() {
+        if (isDiskUnwritable() != wasDiskUnwritable) {
+            advertiseAlarm.runWithin(0);
+        }
+    }
+
+    /**
+     * A node that can save neither a chunk nor the fact that it lacks one leaves the replica sets. The views that its
+     * neighbors save then have the actual holders, and veto its outdated custody after a restart ({@code no-false-not-found}).
+     */
+    private boolean isDiskUnwritable() {
+        return context.views().mayForgetInserts()
+                && (hasLastWriteFailed || !context.getStore().isWritable());
     }
 
     /** Called when a copy of {@code costBytes} does not fit, so that the neighbors stop leaving copies to this node. */
@@ -212,9 +238,10 @@ final class RangeController {
         hasCapacity = checkCapacity();
         advertisedCapacityBytes = context.getStore().getCapacityBytes();
         scheduleCapacityPoll();
+        wasDiskUnwritable = isDiskUnwritable();
         context.views()
                 .setStoreState(
-                        suspended
+                        suspended || wasDiskUnwritable
                                 ? new ViewTracker.StoreState(0, Math.max(radius, storedRadius), false)
                                 : new ViewTracker.StoreState(radius, storedRadius, hasCapacity));
         adjustListener.run();

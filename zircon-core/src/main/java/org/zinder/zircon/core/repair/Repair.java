@@ -188,6 +188,10 @@ public final class Repair {
                 proofCollector.saveReceivedProof(stampedChunk);
             } else {
                 context.counters().increment(Counters.Event.WRITE_FAILURES);
+                if (!range.hasLastWriteFailed()) {
+                    // The save shows whether the disk still accepts the state.
+                    saveListener.run();
+                }
             }
             range.onWriteFinished(stampedChunk.getKey(), written);
             callback.accept(written);
@@ -220,6 +224,7 @@ public final class Repair {
             holdAlarm.runWithin(context.views().getRemainingHoldNanos());
         }
         checkStoreFaults();
+        range.checkDiskState();
         scheduler.startIfDue();
     }
 

@@ -87,6 +87,8 @@ final class Quorum {
     private boolean foundsAgain;
     private boolean hasQuorum;
     private boolean sponsored;
+    private boolean isStateUnsaved;
+    private boolean dependsOnUnsavedVotes;
     private boolean observedSizeTest;
     private boolean dialing;
     private int intactTickCount;
@@ -155,6 +157,23 @@ final class Quorum {
             case FOUNDING -> passesSizeTest.getAsBoolean();
             case JOINING, ESTABLISHED -> hasQuorum || (sponsored && passesSizeTest.getAsBoolean());
         };
+    }
+
+    /** See {@link RingView#isQuorumDurable}. Only a durable quorum sponsors others. */
+    boolean isDurable() {
+        return !dependsOnUnsavedVotes || sponsored;
+    }
+
+    boolean isStateUnsaved() {
+        return notice.isStateUnsaved();
+    }
+
+    /** {@code isUnsaved} says whether this node's saves fail or block. */
+    void setStateUnsaved(boolean isUnsaved) {
+        if (isUnsaved != isStateUnsaved) {
+            isStateUnsaved = isUnsaved;
+            updateAlarm.runWithin(0);
+        }
     }
 
     /** A bulletin proves that the network exists. Its node count takes effect with its announcement. */
@@ -323,6 +342,8 @@ final class Quorum {
         }
         boolean wasIntact = isIntact();
         boolean dependedOnSponsors = dependsOnSponsors();
+        boolean wasDurable = isDurable();
+        boolean wasStateUnsaved = isStateUnsaved();
         int previousRevision = revision;
         startEpochIfAnnounced();
         updateFoundedEpoch();
@@ -351,17 +372,23 @@ final class Quorum {
                 .orElse(QuorumNotice.NO_SPONSOR_DISTANCE);
         hasQuorum = level == QuorumNotice.QUORUM_LEVEL;
         updateSponsorship(sponsorDistance < QuorumNotice.NO_SPONSOR_DISTANCE, !received.isEmpty());
-        int ownDistance = hasQuorum ? 0 : Math.min(sponsorDistance + 1, QuorumNotice.NO_SPONSOR_DISTANCE);
+        dependsOnUnsavedVotes = roster.dependsOnUnsavedVotes(isStateUnsaved);
+        int ownDistance = hasQuorum && !dependsOnUnsavedVotes
+                ? 0
+                : Math.min(sponsorDistance + 1, QuorumNotice.NO_SPONSOR_DISTANCE);
         QuorumNotice current = observedSizeTest
-                ? new QuorumNotice(phase, getAdvertisedEpoch(), level, ownDistance)
-                : new QuorumNotice(phase, getAdvertisedEpoch(), 0, QuorumNotice.NO_SPONSOR_DISTANCE);
+                ? new QuorumNotice(phase, getAdvertisedEpoch(), level, ownDistance, isStateUnsaved)
+                : new QuorumNotice(phase, getAdvertisedEpoch(), 0, QuorumNotice.NO_SPONSOR_DISTANCE, isStateUnsaved);
         notice = current;
         if (dependsOnSponsors() && !dependedOnSponsors) {
             sponsorPoll.onMemberLost();
         }
         peers.getPeers().forEach(peer -> peer.sendQuorumNoticeIfChanged(current));
         maintainRoster();
-        if (isIntact() != wasIntact || revision != previousRevision) {
+        if (isIntact() != wasIntact
+                || revision != previousRevision
+                || isDurable() != wasDurable
+                || isStateUnsaved() != wasStateUnsaved) {
             changeListener.run();
         }
     }
@@ -460,7 +487,7 @@ final class Quorum {
         if (phase == RosterPhase.NEW || !peers.isOnRing() || !isIntact()) {
             return;
         }
-        roster.advanceTick(unreachableNodes::contains);
+        roster.advanceTick(unreachableNodes::contains, isDurable());
         if (phase != RosterPhase.ESTABLISHED && ++intactTickCount >= Roster.CHANGE_TICK_COUNT) {
             setPhase(RosterPhase.ESTABLISHED);
             update();

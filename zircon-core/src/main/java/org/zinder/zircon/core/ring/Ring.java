@@ -234,6 +234,21 @@ public final class Ring implements RingView {
     }
 
     @Override
+    public boolean isQuorumDurable() {
+        return quorum.isDurable();
+    }
+
+    @Override
+    public boolean isStateUnsaved() {
+        return quorum.isStateUnsaved();
+    }
+
+    /** See {@link Quorum#setStateUnsaved}. */
+    public void setStateUnsaved(boolean isUnsaved) {
+        quorum.setStateUnsaved(isUnsaved);
+    }
+
+    @Override
     public RosterPhase getRosterPhase() {
         return quorum.getPhase();
     }

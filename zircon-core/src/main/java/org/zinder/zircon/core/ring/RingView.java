@@ -26,6 +26,12 @@ public interface RingView {
     /** Whether the node is in the main part of the network. Otherwise it neither denies a key nor acknowledges an insert. */
     boolean isNetworkIntact();
 
+    /** False if so many members cannot save their state that they could have a quorum of their own after a restart. */
+    boolean isQuorumDurable();
+
+    /** Whether this node's saves fail or block. */
+    boolean isStateUnsaved();
+
     RosterPhase getRosterPhase();
 
     /** How often this process has learned that the network went on without this node. */

@@ -32,6 +32,9 @@ final class Roster {
     /** Linked voters stay below this count, since the peers that displace them may be too new to vote. */
     private static final int MIN_VOTER_COUNT = 16;
 
+    /** One failed disk, or one liar, stops no insert. */
+    private static final int MIN_UNSAVED_VOTER_COUNT = 2;
+
     /** With more nodes of 0.2.0 than this share, nobody becomes a voter, since the few upgraded nodes would decide alone. */
     private static final double MAX_EARLIER_RELEASE_SHARE = 0.25;
 
@@ -75,6 +78,15 @@ final class Roster {
 
         int getLevel() {
             return getNotice() instanceof QuorumNotice notice ? notice.level() : 0;
+        }
+
+        boolean isStateUnsaved() {
+            return getNotice() instanceof QuorumNotice notice && notice.isStateUnsaved();
+        }
+
+        boolean isJoining() {
+            return getNotice() instanceof QuorumNotice notice
+                    && (notice.phase() == RosterPhase.NEW || notice.phase() == RosterPhase.JOINING);
         }
 
         /** An established member may have a newer roster, and one that is new again has been wiped. */
@@ -227,8 +239,28 @@ final class Roster {
         return level;
     }
 
-    /** Promotes and removes the members whose change is confirmed. A member that {@code isAlive} accepts stays. */
-    void advanceTick(Predicate<NodeId> isAlive) {
+    /**
+     * Whether the linked voters are a majority only with nodes that cannot save their state. Without voters, the members
+     * that are not joining count. {@code isOwnStateUnsaved} applies to this node's own vote.
+     */
+    boolean dependsOnUnsavedVotes(boolean isOwnStateUnsaved) {
+        if (!isOwnStateUnsaved && entries.values().stream().noneMatch(Entry::isStateUnsaved)) {
+            return false;
+        }
+        boolean hasVoters = entries.values().stream().anyMatch(entry -> entry.voter);
+        List<Entry> voters = entries.values().stream()
+                .filter(entry -> hasVoters ? entry.voter : !entry.isJoining())
+                .toList();
+        long linkedCount = voters.stream().filter(Entry::isLinked).count() + 1;
+        long unsavedCount = voters.stream().filter(Entry::isStateUnsaved).count() + (isOwnStateUnsaved ? 1 : 0);
+        return unsavedCount >= MIN_UNSAVED_VOTER_COUNT && 2 * (linkedCount - unsavedCount) <= voters.size() + 1;
+    }
+
+    /**
+     * Promotes and removes the members whose change is confirmed. A member that {@code isAlive} accepts stays, and so does
+     * every voter unless {@code removesVoters} is set.
+     */
+    void advanceTick(Predicate<NodeId> isAlive, boolean removesVoters) {
         long voterCount = entries.values().stream().filter(entry -> entry.voter).count();
         boolean promotes = listLinkedPeers().stream()
                         .filter(peer -> !peer.hasDenialEvidence())
@@ -245,7 +277,7 @@ final class Roster {
                 entry.voter = true;
                 changed = true;
             } else if (entry.absentTickCount == CHANGE_TICK_COUNT
-                    && (!entry.voter || !entry.isLinked() || voterCount > MIN_VOTER_COUNT)) {
+                    && (!entry.voter || (removesVoters && (!entry.isLinked() || voterCount > MIN_VOTER_COUNT)))) {
                 voterCount -= entry.voter ? 1 : 0;
                 entries.remove(entry.contact.id());
                 entry.holdPeer(null);

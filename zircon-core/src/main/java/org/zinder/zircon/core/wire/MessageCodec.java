@@ -75,12 +75,14 @@ public final class MessageCodec {
                         .writeBoolean(towardExit)
                         .writeOpaque(sealed);
             case ContactNotice notice -> ContactCodec.writeNotice(writer.writeByte(CONTACT_NOTICE), notice);
-            case QuorumNotice(RosterPhase phase, int epoch, int level, int sponsorDistance) ->
+            case QuorumNotice(RosterPhase phase, int epoch, int level, int sponsorDistance, boolean isStateUnsaved) -> {
                 writer.writeByte(QUORUM_NOTICE)
                         .writeEnum(phase)
                         .writeInt(epoch)
                         .writeByte(level)
                         .writeByte(sponsorDistance);
+                yield isStateUnsaved ? writer.writeBoolean(true) : writer;
+            }
             case Message.TunnelClose(int tunnelId, boolean towardExit) ->
                 writer.writeByte(TUNNEL_CLOSE).writeInt(tunnelId).writeBoolean(towardExit);
             case Message.DecoyOffer(int chunkCount) ->
@@ -127,7 +129,8 @@ public final class MessageCodec {
                         reader.readEnum(RosterPhase.values()),
                         reader.readNonNegativeInt(),
                         reader.readByte(),
-                        reader.readByte());
+                        reader.readByte(),
+                        reader.readTrailingFlag());
             case TUNNEL_CLOSE -> new Message.TunnelClose(reader.readInt(), reader.readBoolean());
             case DECOY_OFFER -> new Message.DecoyOffer(reader.readNonNegativeInt());
             case TUNNEL_CANCEL -> new Message.TunnelCancel(reader.readInt());

@@ -109,6 +109,16 @@ class MessageCodecTest {
     }
 
     @Test
+    void quorumNoticeEndsWithAFlagOnlyIfTheStateIsUnsaved() {
+        QuorumNotice notice = new QuorumNotice(RosterPhase.ESTABLISHED, 1, 2, 3, true);
+        String commonBytes = "15" + "03" + "00000001" + "0203";
+
+        assertThat(HexFormat.of().formatHex(MessageCodec.encode(notice))).isEqualTo(commonBytes + "01");
+        assertThat(decodeHex(commonBytes + "01")).isEqualTo(notice);
+        assertThat(decodeHex(commonBytes)).isEqualTo(new QuorumNotice(RosterPhase.ESTABLISHED, 1, 2, 3, false));
+    }
+
+    @Test
     void fetchRequestHasTheDocumentedBytes() {
         Query route = new Query.Route(new Operation.Fetch(new ChunkKey(1, 2, 3, 4)), new ColorSet(14), 40);
         assertThat(HexFormat.of().formatHex(MessageCodec.encode(new Message.Request(5, route))))

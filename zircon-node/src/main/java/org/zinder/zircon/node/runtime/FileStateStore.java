@@ -68,7 +68,9 @@ final class FileStateStore implements StateStore, AutoCloseable {
     private boolean isRetryScheduled;
     private boolean closed;
 
-    private record PendingWrite(SavedState state, List<Runnable> callbacks) {}
+    private record PendingWrite(SavedState state, List<Callback> callbacks) {}
+
+    private record Callback(Runnable onDurable, Runnable onFailure) {}
 
     /** Replaces the file's contents. */
     interface StateWriter {
@@ -224,9 +226,14 @@ final class FileStateStore implements StateStore, AutoCloseable {
 
     @Override
     public void save(SavedState state, Runnable onDurable) {
+        save(state, onDurable, () -> {});
+    }
+
+    @Override
+    public void save(SavedState state, Runnable onDurable, Runnable onFailure) {
         PendingWrite replaced = pendingWrite.getAndUpdate(previous -> {
-            List<Runnable> callbacks = new ArrayList<>(previous == null ? List.of() : previous.callbacks());
-            callbacks.add(onDurable);
+            List<Callback> callbacks = new ArrayList<>(previous == null ? List.of() : previous.callbacks());
+            callbacks.add(new Callback(onDurable, onFailure));
             return new PendingWrite(state, callbacks);
         });
         if (replaced == null) {
@@ -250,12 +257,13 @@ final class FileStateStore implements StateStore, AutoCloseable {
             writer.writeState(write.state());
             writtenState = write.state();
             failedWrite = null;
-            write.callbacks().forEach(callbackExecutor::execute);
+            write.callbacks().forEach(callback -> callbackExecutor.execute(callback.onDurable()));
         } catch (IOException exception) {
             if (failedWrite == null) {
                 LOG.warn("Cannot write {}: {}", file, exception.toString());
             }
             failedWrite = new PendingWrite(write.state(), List.of());
+            write.callbacks().forEach(callback -> callbackExecutor.execute(callback.onFailure()));
             if (!isRetryScheduled) {
                 isRetryScheduled = true;
                 RETRY_EXECUTOR.execute(() -> diskExecutor.trySubmit(this::retryFailedWrite));

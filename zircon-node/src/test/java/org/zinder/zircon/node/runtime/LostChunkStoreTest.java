@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -194,20 +195,20 @@ class LostChunkStoreTest {
         assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
     }
 
-    /** The renames have the effect of an unmount and a mount. A read-only or frozen disk also takes no marker. */
+    /** The renames have the effect of an unmount and a mount. */
     @Test
-    @ExpectedToFail(
-            value = "a disk that accepts no write keeps outdated custody",
-            withExceptions = AssertionError.class)
-    void nodeThatCouldWriteNothingStartsWithoutOutdatedCustody(@TempDir Path disk) throws IOException {
+    void saveReportsWhetherTheDiskAcceptedIt(@TempDir Path disk) throws IOException {
+        List<Boolean> results = new ArrayList<>();
         try (ResourceStack resources = new ResourceStack()) {
-            NodeFiles files = NodeFiles.openDataDirectory(loader.load(null), Runnable::run, resources);
+            FileStateStore store = NodeFiles.openDataDirectory(loader.load(null), Runnable::run, resources)
+                    .stateStore();
             Files.move(layout.path(), disk.resolve("data"));
-            files.stateStore().save(UnwritableStateTest.createState(1));
+            store.save(UnwritableStateTest.createState(1), () -> results.add(true), () -> results.add(false));
+            Files.move(disk.resolve("data"), layout.path());
+            store.save(UnwritableStateTest.createState(2), () -> results.add(true), () -> results.add(false));
         }
-        Files.move(disk.resolve("data"), layout.path());
 
-        assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
+        assertThat(results).containsExactly(false, true);
     }
 
     private long readStoreId() throws IOException {

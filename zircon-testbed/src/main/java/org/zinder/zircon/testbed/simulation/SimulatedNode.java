@@ -134,6 +134,12 @@ public final class SimulatedNode {
         return stateStore;
     }
 
+    /** While {@code failing} is set, the disk keeps its contents and refuses chunks and saves of the state. */
+    public void setFailingWrites(boolean failing) {
+        chunkStore.setFailingWrites(failing);
+        stateStore.failing = failing;
+    }
+
     /** Replaces the network's seeds in this node's invite. */
     public void setSeeds(List<SimulatedNode> seedNodes) {
         seeds = seedNodes.stream().map(node -> new Seed(node.address, null)).toList();
@@ -292,6 +298,7 @@ public final class SimulatedNode {
 
     private static final class MemoryStateStore implements StateStore {
         private @Nullable SavedState state;
+        private boolean failing;
 
         @Override
         public @Nullable SavedState load() {
@@ -302,6 +309,15 @@ public final class SimulatedNode {
         public void save(SavedState state, Runnable onDurable) {
             this.state = state;
             onDurable.run();
+        }
+
+        @Override
+        public void save(SavedState state, Runnable onDurable, Runnable onFailure) {
+            if (failing) {
+                onFailure.run();
+            } else {
+                save(state, onDurable);
+            }
         }
     }
 }
