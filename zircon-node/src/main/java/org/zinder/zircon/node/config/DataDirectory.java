@@ -103,6 +103,10 @@ public record DataDirectory(Path path) {
         return path.resolve("state.reserve");
     }
 
+    public Path getStateWatermarkFile() {
+        return path.resolve("state.watermark");
+    }
+
     public Path getStaleStateMarker() {
         return path.resolve("state.stale");
     }

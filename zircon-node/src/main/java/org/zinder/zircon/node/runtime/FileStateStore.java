@@ -49,6 +49,8 @@ final class FileStateStore implements StateStore, AutoCloseable {
             .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
             .build();
 
+    private static final String SAVE_NUMBER_FIELD = "saveNumber";
+
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
     private final Path file;
@@ -141,6 +143,16 @@ final class FileStateStore implements StateStore, AutoCloseable {
 
     static byte[] encodeState(SavedState state) {
         return JSON.writeValueAsBytes(StoredState.from(state));
+    }
+
+    static byte[] encodeState(SavedState state, long saveNumber) {
+        ObjectNode fields = JSON.valueToTree(StoredState.from(state));
+        return JSON.writeValueAsBytes(fields.put(SAVE_NUMBER_FIELD, saveNumber));
+    }
+
+    /** {@code contents} must have passed {@link #decodeState}. Returns 0 if they have no number. */
+    static long decodeSaveNumber(byte[] contents) {
+        return JSON.readTree(contents).path(SAVE_NUMBER_FIELD).asLong(0);
     }
 
     /** Refuses a saved bulletin that {@code authorityKey} did not sign, like any other damage. */

@@ -24,7 +24,9 @@ final class RingStateFile implements FileStateStore.StateWriter {
     private final DataDirectory layout;
     private final Path file;
     private final StateReserve reserve;
+    private final boolean isEarlierCopy;
     private @Nullable SavedState savedState;
+    private long saveNumber;
 
     RingStateFile(DataDirectory layout, VerifyingKey authorityKey) throws IOException {
         this.layout = layout;
@@ -40,6 +42,10 @@ final class RingStateFile implements FileStateStore.StateWriter {
             createMarker(layout, damage);
             throw damage;
         }
+        long loadedNumber = isPresent ? FileStateStore.decodeSaveNumber(contents) : 0;
+        this.saveNumber = Math.max(loadedNumber, StateWatermark.readSaveNumber(layout.getStateWatermarkFile()));
+        // An earlier build saves no number, and its state may be the latest.
+        this.isEarlierCopy = loadedNumber > 0 && loadedNumber < saveNumber;
     }
 
     @Nullable
@@ -47,15 +53,15 @@ final class RingStateFile implements FileStateStore.StateWriter {
         return savedState;
     }
 
-    /** Whether the node has changed its evidence since the last successful save, or a save in the reserve may be lost. */
+    /** Whether the node has changed its evidence since the last successful save, or a later save may be lost. */
     boolean isStale() {
-        return Files.exists(layout.getStaleStateMarker()) || reserve.hasOnlyUnmatchedContents();
+        return isEarlierCopy || Files.exists(layout.getStaleStateMarker()) || reserve.hasOnlyUnmatchedContents();
     }
 
     @Override
     public void writeState(SavedState state) throws IOException {
         try {
-            writeContents(FileStateStore.encodeState(state));
+            writeContents(FileStateStore.encodeState(state, ++saveNumber));
         } catch (IOException exception) {
             if (savedState != null
                     && !savedState.evidence().custody().arcs().isEmpty()
@@ -65,6 +71,7 @@ final class RingStateFile implements FileStateStore.StateWriter {
             throw exception;
         }
         savedState = state;
+        StateWatermark.writeSaveNumber(layout.getStateWatermarkFile(), saveNumber);
         if (Files.deleteIfExists(layout.getStaleStateMarker())) {
             PrivateFiles.syncDirectory(layout.path());
         }

@@ -72,6 +72,10 @@ public final class ZirconNode implements AutoCloseable {
         FileStateStore stateStore = files.stateStore();
         stateStore.setCallbackExecutor(loop);
         stateStore.verifyBulletin(invite.getCredentials().getAuthorityKey());
+        if (stateStore.load() instanceof StateStore.SavedState state
+                && !state.evidence().custody().arcs().isEmpty()) {
+            ChunkStoreMount.awaitMount(layout.getChunkStorePath(), ChunkStoreMount.TIMEOUT);
+        }
         ChunkStore chunkStore = role == Role.READER
                 ? new EmptyChunkStore(loop)
                 : resources.push(SqliteChunkStore.open(

@@ -2,6 +2,7 @@ package org.zinder.zircon.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinder.zircon.node.runtime.FullFileSystemTest.openStore;
 
@@ -12,10 +13,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -158,7 +161,9 @@ class LostChunkStoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an empty mount point counts as a lost store", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a store that is mounted after the start has ended gets no custody back",
+            withExceptions = AssertionError.class)
     void custodyReturnsWithAStoreThatIsMountedLate(@TempDir Path disk) throws IOException {
         writeChunks(2);
         Files.move(layout.getChunkStorePath(), disk.resolve("chunks"));
@@ -167,6 +172,30 @@ class LostChunkStoreTest {
         Files.move(disk.resolve("chunks"), layout.getChunkStorePath());
 
         assertThat(loadEvidenceAtStart().custody().arcs()).isEqualTo(ARCS);
+    }
+
+    /** The rename over the empty directory has the effect of a mount. */
+    @Test
+    void startWaitsForTheMountOfItsStoreAndKeepsTheCustody() throws Exception {
+        writeChunks(2);
+        Path disk = Files.move(layout.getChunkStorePath(), layout.path().resolveSibling("disk"));
+        Files.createDirectory(layout.getChunkStorePath());
+        FutureTask<SavedEvidence> start = new FutureTask<>(this::loadEvidenceAtStart);
+        Thread thread = Thread.ofPlatform().start(start);
+        while (!start.isDone()
+                && Stream.of(thread.getStackTrace())
+                        .noneMatch(frame -> frame.getClassName().equals(ChunkStoreMount.class.getName()))) {
+            Thread.sleep(10);
+        }
+        assertThat(layout.getChunkStorePath()).isEmptyDirectory();
+        Files.move(disk, layout.getChunkStorePath(), StandardCopyOption.ATOMIC_MOVE);
+
+        assertThat(start.get()).isEqualTo(EVIDENCE);
+    }
+
+    @Test
+    void waitForAMountEndsWithoutAnErrorAfterItsTimeout(@TempDir Path mountPoint) {
+        assertThatNoException().isThrownBy(() -> ChunkStoreMount.awaitMount(mountPoint, Duration.ofMillis(1)));
     }
 
     /** A directory in place of state.json fails the replacement and the write to the reserve. */
@@ -193,6 +222,20 @@ class LostChunkStoreTest {
         Files.write(layout.getStateFile(), backup);
 
         assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
+    }
+
+    @Test
+    void backupThatReplacesAnIntactStateGivesNoCustody() throws IOException {
+        SavedState state = FileStateStore.readState(layout.getStateFile());
+        UnwritableStateTest.openStateFile(layout).writeState(state);
+        byte[] backup = Files.readAllBytes(layout.getStateFile());
+        assertThat(loadEvidenceAtStart()).isEqualTo(EVIDENCE);
+        Files.write(layout.getStateFile(), backup);
+
+        assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
+
+        UnwritableStateTest.openStateFile(layout).writeState(state);
+        assertThat(loadEvidenceAtStart()).as("custody gained after the restore").isEqualTo(EVIDENCE);
     }
 
     /** The renames have the effect of an unmount and a mount. */
