@@ -1,4 +1,4 @@
-# Chunk stores that are mounted late leave absent keys at retry-later (open)
+# Chunk stores that are mounted late leave absent keys at retry-later
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,7 +8,16 @@ of 32 absent keys still got 503. Saved chunks were served.
 **Cause.** By reading, a node takes the empty mount point for a lost store, and discards its custody for good. The state is then that of
 [a lost store](bug-lost-store-keeps-custody.md).
 
-**Not built.** Refusing to start on an empty `chunks/` would make each replaced disk need an operator. The node could instead keep the
-custody with the store's id, and resume it if that store returns.
+**Fix.** A node with custody that finds `chunks/` empty waits up to 60 s for the mount, before it creates a store there.
 
-**Test.** `LostChunkStoreTest.custodyReturnsWithAStoreThatIsMountedLate`, expected to fail.
+**Cost.** A node whose `chunks/` was emptied starts 60 s later. One whose `chunks/` was deleted does not wait.
+
+**Test.** `LostChunkStoreTest.startWaitsForTheMountOfItsStoreAndKeepsTheCustody`.
+
+## Open: a later mount
+
+A mount after the wait, or over a store that an earlier start created on the mount point, still ends the custody.
+`LostChunkStoreTest.custodyReturnsWithAStoreThatIsMountedLate` is expected to fail.
+
+Waiting without a limit would make each replaced disk need an operator. Resuming the custody when the first store returns could deny saved
+chunks, since the mount hides those that the node has confirmed in between.

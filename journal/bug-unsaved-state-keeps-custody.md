@@ -15,12 +15,45 @@ A start that cannot parse `state.json` creates the marker too, since its error a
 
 **Tests.** `UnwritableStateTest`, and `LostChunkStoreTest.nodeWhoseLastSaveFailedStartsWithoutCustody` and `backupThatReplacesADamagedStateGivesNoCustody`.
 
-## Open: a disk that accepts no write
+## A disk that accepts no write
 
-A read-only, frozen or unmounted disk takes no marker. It then has the same bytes as after a crash at the time of the fault, and discarding the custody after every
-crash would end all names after a power cut. Replacing an intact `state.json` by an earlier one leaves those bytes too. A node that is upgraded on a full file system has no reserve and no custody yet, and repeats its upgrade at the next start.
+**How it showed.** The file system of 16 running nodes returned EIO, and 12 nodes joined. After a crash of all, the 16 started first, and
+gave 404 for all 35 chunks that had been acknowledged since. In the simulator, 7 such replicas among 48 nodes sufficed, without any join.
 
-Only the running node can act, by not counting towards any quorum while its saves fail. That was not built: a network that is upgraded on a full
-file system would then resolve no name.
+**Cause.** A read-only, frozen or unmounted disk takes no marker, so it has the same bytes as after a crash at the time of the fault. But
+unlike a crashed node, the running one kept its vote and its rank in the replica sets.
 
-**Test.** `LostChunkStoreTest.nodeThatCouldWriteNothingStartsWithoutOutdatedCustody` is expected to fail. The case has not been run on real nodes.
+**Fix.** A node advertises that its saves fail or block. A failed write of a chunk causes a save, so that it finds out.
+
+- A quorum that needs such votes acknowledges no insert and sponsors nobody. The same run then acknowledged none of 32 inserts.
+- While the others do acknowledge inserts, such a node advertises a radius of 0 if it cannot write chunks either. The views that its neighbors save
+  then have the actual holders, and veto its outdated custody.
+
+**Failed attempts.** With the first rule alone, the simulation of 48 nodes gave 115 answers of not-found in 120 fetches. So it did with a radius of 0 that
+began only at a failed write after a failed save.
+
+**Rejected.** Taking the vote away altogether: a network that is upgraded on a full file system would resolve no name.
+
+**Cost.** One optional byte in `QuorumNotice`, which earlier builds ignore. While half of the nodes cannot save, inserts get retry-later,
+and new nodes are not `ready`.
+
+**Test.** `UnsavedStateTest`.
+
+## An earlier `state.json`
+
+**Cause.** A backup that replaced an intact `state.json` left no sign of the later saves.
+
+**Fix.** Each save has a number, which the node then copies to `state.watermark`. A start with a lower number discards the custody. A file without a
+number is accepted, since an earlier build may have saved it last.
+
+**Cost.** One write without fsync for each save. A backup of a running node that reads the watermark after a further save restores no custody.
+
+**Test.** `LostChunkStoreTest.backupThatReplacesAnIntactStateGivesNoCustody`.
+
+## Open: the first seconds
+
+A node learns of the fault 1 s after its first failed write, or 10 s into a blocked save, and its neighbors save their views a second later.
+An outage before that leaves no evidence. `UnsavedStateTest.replicasThatCouldNotSaveDoNotDenyAChunkThatTheyRefusedRightBeforeTheOutage` is expected to fail.
+
+By reading, the veto is also missing if half of all nodes lose their disks. That affects the chunks that were acknowledged between
+the first of those faults and the refusal of inserts.

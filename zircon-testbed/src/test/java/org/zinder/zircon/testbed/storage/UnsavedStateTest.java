@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.StateStore.SavedState;
@@ -53,20 +54,13 @@ class UnsavedStateTest {
     @ParameterizedTest
     @CsvSource({"7, 5", "9, 200"})
     void replicasThatCouldNotSaveDoNotDenyTheChunkThatTheyRefused(int failingCount, int outageDelaySeconds) {
-        try (Archive archive = createArchive(48)) {
-            SimulatedNetwork network = archive.network;
-            Chunk chunk = archive.createChunk();
-            archive.listReplicaSet(chunk.getKey())
-                    .subList(0, failingCount)
-                    .forEach(node -> node.setFailingWrites(true));
-            assertThat(network.insert(archive.drawNode(), chunk)).isTrue();
-            archive.keys.add(chunk.getKey());
-            network.runFor(Duration.ofSeconds(outageDelaySeconds));
-            List<SimulatedNode> returningNodes = new ArrayList<>(network.getNodes());
-            returningNodes.removeAll(archive.listHolders(chunk.getKey()));
+        assertRefusingReplicasCauseNoDenial(failingCount, outageDelaySeconds);
+    }
 
-            assertOutageCausesNoDenial(archive, returningNodes);
-        }
+    @Test
+    @ExpectedToFail(value = "the outage precedes the neighbors' saves", withExceptions = AssertionError.class)
+    void replicasThatCouldNotSaveDoNotDenyAChunkThatTheyRefusedRightBeforeTheOutage() {
+        assertRefusingReplicasCauseNoDenial(7, 0);
     }
 
     @Test
@@ -121,6 +115,23 @@ class UnsavedStateTest {
                             .getStatus()
                             .ready())
                     .isFalse();
+        }
+    }
+
+    private static void assertRefusingReplicasCauseNoDenial(int failingCount, int outageDelaySeconds) {
+        try (Archive archive = createArchive(48)) {
+            SimulatedNetwork network = archive.network;
+            Chunk chunk = archive.createChunk();
+            archive.listReplicaSet(chunk.getKey())
+                    .subList(0, failingCount)
+                    .forEach(node -> node.setFailingWrites(true));
+            assertThat(network.insert(archive.drawNode(), chunk)).isTrue();
+            archive.keys.add(chunk.getKey());
+            network.runFor(Duration.ofSeconds(outageDelaySeconds));
+            List<SimulatedNode> returningNodes = new ArrayList<>(network.getNodes());
+            returningNodes.removeAll(archive.listHolders(chunk.getKey()));
+
+            assertOutageCausesNoDenial(archive, returningNodes);
         }
     }
 
