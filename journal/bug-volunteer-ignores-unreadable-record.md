@@ -5,5 +5,8 @@
 - **Cause.** Only readers required a readable record.
 - **Fix.** A volunteer without a color does not start if `zircon-reader` exists and the record is unreadable
   (`SharedColorTest.onlyANewVolunteerIsRefusedWhileTheRecordsVolumeIsNotMounted`).
-- **Open.** It still starts and reads if a directory above `zircon-reader` is unreadable. Service accounts often cannot read their home directory, and a refusal would stop them.
-  `SharedColorTest.newVolunteerReadsNothingWhileTheStateHomeIsUnreadable` is expected to fail.
+- **Second fix.** It still started if a directory above `zircon-reader` was unreadable. It is now refused if the last visible part of the path, or
+  its parent, belongs to its account (`SharedColorTest.newVolunteerReadsNothingWhileTheStateHomeIsUnreadable`). Blocking only its reads would not suffice,
+  because its first dial gives the user's address to the entry color.
+- **Open.** It starts if both belong to another account. The home of a service account often looks like that, and a refusal would stop the service.
+  `SharedColorTest.newVolunteerIsRefusedIfItsUsersHomeHasPassedToAnotherAccount` is expected to fail.

@@ -89,13 +89,30 @@ final class SharedColor implements Closeable {
     }
 
     /**
-     * Refuses a volunteer without a color in {@code ownState} if the record's directory exists and the record is unreadable.
-     * A service account may be unable to read its whole home directory, which must not stop a volunteer.
+     * Refuses a volunteer without a color in {@code ownState} if this account may have a record that is unreadable.
      */
     void checkVolunteerStart(@Nullable SavedState ownState) throws IOException {
-        if ((ownState == null || !ownState.isColorCommitted()) && Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {
+        if ((ownState == null || !ownState.isColorCommitted()) && mayHaveRecord()) {
             requireReadableRecord();
         }
+    }
+
+    /** The home of a service account may be another account's directory or no directory, which must not stop a volunteer. */
+    private boolean mayHaveRecord() throws IOException {
+        if (Files.exists(directory, LinkOption.NOFOLLOW_LINKS)) {
+            return true;
+        }
+        for (Path path = directory.toAbsolutePath(); path.getParent() instanceof Path parent; path = parent) {
+            if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+                return (Files.isDirectory(path) || !Files.exists(path))
+                        && (isOwnedByUser(path) || isOwnedByUser(parent));
+            }
+        }
+        return false;
+    }
+
+    private static boolean isOwnedByUser(Path path) throws IOException {
+        return Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).getName().equals(System.getProperty("user.name"));
     }
 
     /** A node that took an unreadable record for an absent one could select a second color. */

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.StateStore;
@@ -247,17 +249,53 @@ class SharedColorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a volunteer takes a record below an unreadable directory for an absent one",
-            withExceptions = AssertionError.class)
     void newVolunteerReadsNothingWhileTheStateHomeIsUnreadable() throws IOException {
         directory = Files.createSymbolicLink(directory.resolve("state"), Path.of("state"))
                 .resolve("zircon-reader");
         SharedColor volunteer = createSharedColor(Role.VOLUNTEER);
 
-        volunteer.checkVolunteerStart(null);
+        volunteer.checkVolunteerStart(createVolunteerState(1, true));
+        assertThatThrownBy(() -> volunteer.checkVolunteerStart(null)).hasMessageContaining("may hold your color");
+    }
 
-        assertThat(volunteer.checkRecord(null)).isTrue();
+    @Test
+    void newVolunteerStartsIfItsHomeIsAbsentOrNoDirectory() throws IOException {
+        for (Path home : List.of(directory.resolve("absent"), Files.createFile(directory.resolve("file")))) {
+            directory = home.resolve(".local/state/zircon-reader");
+            SharedColor volunteer = createSharedColor(Role.VOLUNTEER);
+
+            volunteer.checkVolunteerStart(null);
+            assertThat(volunteer.checkRecord(null)).isFalse();
+        }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can assign an owner")
+    void newVolunteerStartsIfItsUnreadableStateHomeBelongsToAnotherAccount() throws IOException {
+        SharedColor volunteer = createVolunteerBelowOtherAccount();
+
+        volunteer.checkVolunteerStart(null);
+        assertThat(volunteer.checkRecord(null)).isFalse();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can assign an owner")
+    @ExpectedToFail(value = "the home of a service account looks the same", withExceptions = AssertionError.class)
+    void newVolunteerIsRefusedIfItsUsersHomeHasPassedToAnotherAccount() throws IOException {
+        SharedColor volunteer = createVolunteerBelowOtherAccount();
+
+        assertThatThrownBy(() -> volunteer.checkVolunteerStart(null)).isInstanceOf(ConfigException.class);
+    }
+
+    /** A symbolic link to itself is unreadable for root too. */
+    private SharedColor createVolunteerBelowOtherAccount() throws IOException {
+        Path home = Files.createDirectory(directory.resolve("home"));
+        Path stateHome = Files.createSymbolicLink(home.resolve("state"), Path.of("state"));
+        for (Path path : List.of(home, stateHome)) {
+            Files.setAttribute(path, "unix:uid", 1, LinkOption.NOFOLLOW_LINKS);
+        }
+        directory = stateHome.resolve("zircon-reader");
+        return createSharedColor(Role.VOLUNTEER);
     }
 
     private static SavedState createFirstDialState(Color color) {
