@@ -45,4 +45,16 @@ class SharedSignOutTest {
     void signOutReachesOtherNodesWhileTheFileIsUnwritable() throws InterruptedException {
         assertThat(signOutLatch.await(1, TimeUnit.SECONDS)).isTrue();
     }
+
+    @Test
+    @ExpectedToFail(value = "the file does not say when the sign-out happened", withExceptions = AssertionError.class)
+    void lateWriteDoesNotSignOutANodeThatStartedAfterTheSignOut() throws Exception {
+        CountDownLatch laterLatch = new CountDownLatch(1);
+        try (SharedSignOut laterNode = new SharedSignOut(laterLatch::countDown)) {
+            laterNode.watchFile(stateHome.resolve("sign-out"));
+            Files.delete(stateHome);
+
+            assertThat(laterLatch.await(1, TimeUnit.MINUTES)).isFalse();
+        }
+    }
 }
