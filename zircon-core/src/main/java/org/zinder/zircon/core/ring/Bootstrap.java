@@ -17,9 +17,11 @@ import org.zinder.zircon.core.link.Peer;
 import org.zinder.zircon.core.link.PeerTable;
 import org.zinder.zircon.core.message.Operation;
 import org.zinder.zircon.core.message.PeerStatus.Interest;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.ColorSet;
 import org.zinder.zircon.core.model.Contact;
+import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.routing.Router;
 import org.zinder.zircon.core.support.Alarm;
 import org.zinder.zircon.core.support.Backoff;
@@ -60,12 +62,15 @@ final class Bootstrap {
     /** An entry link is held this long, which lets the node open links of its own. */
     static final Duration ENTRY_HOLD = Duration.ofSeconds(30);
 
+    private static final Duration PROBE_POLL_INTERVAL = Duration.ofMillis(250);
+
     private final Host host;
     private final PeerTable peers;
     private final Dialer dialer;
     private final Router router;
     private final SeedList seeds;
     private final VolunteerColor volunteerColor;
+    private final GuardDirectory directory;
     private final Consumer<List<Contact>> contactConsumer;
     private final BooleanSupplier intact;
     private final Alarm alarm;
@@ -81,8 +86,13 @@ final class Bootstrap {
     private int remainingMergeRounds;
     private int mergingNodeCount;
     private int nextSeedIndex;
+    private int seedProbeCount;
     private boolean entered;
+    private boolean everEntered;
     private boolean urgent = true;
+
+    /** A seed that has answered a probe, and so has this node's address whatever its color is. */
+    private @Nullable InetSocketAddress probedSeed;
 
     Bootstrap(
             Host host,
@@ -91,6 +101,7 @@ final class Bootstrap {
             Router router,
             SeedList seeds,
             VolunteerColor volunteerColor,
+            GuardDirectory directory,
             Consumer<List<Contact>> contactConsumer,
             BooleanSupplier intact) {
         this.host = host;
@@ -99,6 +110,7 @@ final class Bootstrap {
         this.router = router;
         this.seeds = seeds;
         this.volunteerColor = volunteerColor;
+        this.directory = directory;
         this.contactConsumer = contactConsumer;
         this.intact = intact;
         this.alarm = new Alarm(host.scheduler(), this::runRound);
@@ -163,6 +175,10 @@ final class Bootstrap {
 
     private void runRound() {
         if (peers.isConfined()) {
+            return;
+        }
+        if (volunteerColor.isProbingSeed()) {
+            alarm.runWithin(PROBE_POLL_INTERVAL);
             return;
         }
         if (!volunteerColor.isJoiningWithinColor() || haveOwnSeedsFailed()) {
@@ -235,16 +251,55 @@ final class Bootstrap {
         if (findLinkedSeed(seed) instanceof Peer peer) {
             enterThrough(peer);
         } else if (dialedSeeds.add(seed)) {
-            dialer.dial(seed, peer -> {
+            Addressee addressee =
+                    seed.equals(probedSeed) ? Addressee.ANY_MEMBER : volunteerColor.getSeedAddressee(seed);
+            dialer.dial(seed, addressee, peer -> {
                 dialedSeeds.remove(seed);
                 if (peer == null) {
                     failedSeeds.add(seed);
+                    probeSeedIfAllFailed();
                 } else {
                     linkedSeeds.put(seed, peer);
                     enterThrough(peer);
                 }
             });
         }
+    }
+
+    /** Admits any color at one seed, because all of them may run other invites than the listed ones. */
+    private void probeSeedIfAllFailed() {
+        List<InetSocketAddress> addresses = volunteerColor.listOwnSeedAddresses();
+        if (everEntered
+                || !volunteerColor.canChangeColor()
+                || addresses.isEmpty()
+                || !dialedSeeds.isEmpty()
+                || !failedSeeds.containsAll(addresses)) {
+            return;
+        }
+        InetSocketAddress address = addresses.get(seedProbeCount++ % addresses.size());
+        volunteerColor.startSeedProbe();
+        dialer.dial(address, peer -> {
+            if (peer == null || peer.getColor() == peers.getSelf().color()) {
+                volunteerColor.endSeedProbe(null);
+            } else {
+                // Without a signed address, the listed seed may be forwarding the dial to move the joiner out of its
+                // color.
+                Seed seed = new Seed(address, Seed.Identity.of(peer.getMember()));
+                directory.verifyLinkAddress(peer, verified -> {
+                    volunteerColor.endSeedProbe(verified ? seed : null);
+                    if (verified) {
+                        // The failures and the timeout applied to the former color.
+                        failedSeeds.clear();
+                        startedAtNanos = host.scheduler().getNanoTime();
+                    }
+                });
+            }
+            if (peer != null) {
+                probedSeed = address;
+                linkedSeeds.put(address, peer);
+                enterThrough(peer);
+            }
+        });
     }
 
     /** Dialing a linked seed again would replace the link and break its tunnels. A seed may be a host name. */
@@ -275,6 +330,7 @@ final class Bootstrap {
     private void enterThrough(Peer peer) {
         if (!entered) {
             entered = true;
+            everEntered = true;
             alarm.runWithin(urgentBackoff.nextDelay());
         }
         peer.hold(Interest.PRIVATE);

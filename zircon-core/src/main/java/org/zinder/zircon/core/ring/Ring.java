@@ -80,10 +80,18 @@ public final class Ring implements RingView {
                 this::notifyChanged);
         this.routingLinks = new RoutingLinks(host, peers, dialer, router, ringLinks, networkSize::getEstimate);
         this.volunteerColor = new VolunteerColor(peers, seeds);
-        this.bootstrap = new Bootstrap(
-                host, peers, dialer, router, seeds, volunteerColor, ringLinks::offerContacts, this::isNetworkIntact);
-        this.ownContact = new OwnContact(host, peers, seeds, bootstrap::findLinkedSeed);
         this.guardDirectory = new GuardDirectory(host, peers, router, this::rememberVerified);
+        this.bootstrap = new Bootstrap(
+                host,
+                peers,
+                dialer,
+                router,
+                seeds,
+                volunteerColor,
+                guardDirectory,
+                ringLinks::offerContacts,
+                this::isNetworkIntact);
+        this.ownContact = new OwnContact(host, peers, seeds, bootstrap::findLinkedSeed);
         this.confinedBootstrap = new ConfinedBootstrap(host, peers, dialer, seeds, guardDirectory, listener::saveState);
         TesterSelector testers = new TesterSelector(
                 host, peers, dialer, router, guardDirectory, volunteerColor, ringLinks::checkOwnContact);

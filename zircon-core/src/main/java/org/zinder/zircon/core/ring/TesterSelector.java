@@ -68,7 +68,9 @@ final class TesterSelector {
     }
 
     void findTester(Consumer<Result> callback) {
-        if (peers.isConfined()) {
+        if (volunteerColor.isProbingSeed()) {
+            callback.accept(Failure.NO_ANSWER);
+        } else if (peers.isConfined()) {
             directory.lookUpCandidates(
                     null,
                     candidates -> callback.accept(candidates.stream()

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.link.PeerTable;
+import org.zinder.zircon.core.model.Addressee;
 import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.Seed;
@@ -25,6 +26,8 @@ final class VolunteerColor {
 
     /** Whether this volunteer or its user may have read in the color of {@code entrySeed}. */
     private boolean committed;
+
+    private boolean probingSeed;
 
     VolunteerColor(PeerTable peers, SeedList seeds) {
         this.peers = peers;
@@ -80,6 +83,39 @@ final class VolunteerColor {
                 && !seeds.hasAddedSeeds()
                 && ownSeedCount
                         >= Math.min(SUFFICIENT_SEED_COUNT, seeds.listAddresses().size());
+    }
+
+    /** A seed that runs an invite of another color than the listed one must drop a joiner's dial. */
+    Addressee getSeedAddressee(InetSocketAddress seed) {
+        return isAddressingOwnColor() && listOwnSeedAddresses().contains(seed)
+                ? new Addressee.OfColor(peers.getSelf().color())
+                : Addressee.ANY_MEMBER;
+    }
+
+    private boolean isAddressingOwnColor() {
+        return joiningWithinColor && !seeds.hasAddedSeeds();
+    }
+
+    boolean canChangeColor() {
+        return isAddressingOwnColor() && !committed;
+    }
+
+    /** Whether a dial is open whose result may change the color. No other node may get the volunteer's address meanwhile. */
+    boolean isProbingSeed() {
+        return probingSeed && canChangeColor();
+    }
+
+    void startSeedProbe() {
+        probingSeed = true;
+    }
+
+    /** Takes the color of {@code verifiedSeed}, which is null unless a member of another color has signed the dialed address. */
+    void endSeedProbe(@Nullable Seed verifiedSeed) {
+        probingSeed = false;
+        if (canChangeColor() && verifiedSeed != null && verifiedSeed.identity() instanceof Seed.Identity identity) {
+            entrySeed = verifiedSeed;
+            peers.setReaderColor(identity.color(), false);
+        }
     }
 
     /** A volunteer that has read on the ring only keeps its guards if it loses its position. */

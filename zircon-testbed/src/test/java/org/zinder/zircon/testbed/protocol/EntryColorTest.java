@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.NodeSettings;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
@@ -220,9 +221,6 @@ class EntryColorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a volunteer trusts the listed color of its entry seed",
-            withExceptions = AssertionError.class)
     void volunteerContactsOneColorIfItsEntrySeedRunsAnotherInvite() {
         network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 16);
         SimulatedNode green = network.getNodes().get(1);
@@ -232,7 +230,73 @@ class EntryColorTest {
         volunteer.start();
         network.runFor(JOIN_TIME);
 
+        assertPublishesAndReads(volunteer);
         assertThat(contactedColors).containsExactly(Color.GREEN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 4, RED", "1, 2, GREEN", "1, 4, GREEN"})
+    void volunteerContactsOneColorIfAllSeedsAreListedAsRed(int firstSeedIndex, int endSeedIndex, Color expectedColor) {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 18);
+        SimulatedNode volunteer = createVolunteerWithRedListing(NatKind.SYMMETRIC, firstSeedIndex, endSeedIndex);
+
+        for (int count = 0; count < 2; count++) {
+            startAndJoin(volunteer);
+            assertPublishesAndReads(volunteer);
+            volunteer.stop();
+        }
+
+        assertThat(contactedColors).containsExactly(expectedColor);
+    }
+
+    @Test
+    void reachableVolunteerJoinsThroughASeedThatRunsAnotherInvite() {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 18);
+        SimulatedNode volunteer = createVolunteerWithRedListing(NatKind.NONE, 1, 2);
+
+        startAndJoin(volunteer);
+
+        assertThat(Networks.getStatus(volunteer).reachability()).isEqualTo(PeerStatus.Reachability.DIRECT);
+        assertThat(Networks.getStatus(volunteer).color()).isEqualTo(Color.BLUE);
+    }
+
+    @Test
+    void networkFormsAroundASeedThatRunsAnotherInvite() {
+        createNetworkWithGreenSeed();
+        for (int count = 2; count < 16; count++) {
+            createVolunteerWithRedListing(NatKind.NONE, 1, 2);
+        }
+        network.getNodes().forEach(SimulatedNode::start);
+
+        network.runUntilReady(Networks.JOIN_TIMEOUT);
+        assertPublishesAndReads(network.getNodes().getLast());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a seed without peers has not signed its address", withExceptions = AssertionError.class)
+    void volunteerTakesTheColorOfASeedThatHasNoSignedAddress() {
+        createNetworkWithGreenSeed();
+        SimulatedNode volunteer = createVolunteerWithRedListing(NatKind.SYMMETRIC, 1, 2);
+        network.getNodes().get(1).start();
+        volunteer.start();
+
+        assertThat(network.runUntil(() -> Networks.getStatus(volunteer).color() == Color.GREEN, JOIN_TIME))
+                .isTrue();
+    }
+
+    @Test
+    void seedThatForwardsAVolunteersDialDoesNotChangeItsColor() {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 18);
+        SimulatedNode volunteer = createVolunteer(NatKind.SYMMETRIC, listRedSeeds(1));
+        List<SimulatedNode> nodes = network.getNodes();
+        volunteer.setHostWrapper(host -> ForwardedDials.wrapHost(
+                host, nodes.get(0).getAddress(), nodes.get(1).getAddress()));
+
+        volunteer.start();
+
+        assertThat(network.runUntil(() -> Networks.getStatus(volunteer).ready(), Networks.JOIN_TIMEOUT))
+                .isTrue();
+        assertThat(Networks.getStatus(volunteer).color()).isEqualTo(Color.RED);
     }
 
     @Test
@@ -284,6 +348,21 @@ class EntryColorTest {
                 .getStateStore()
                 .save(new StateStore.SavedState(
                         volunteer.getMember().color(), entrySeed, List.of(), List.of(), SizeHistory.UNKNOWN, null));
+    }
+
+    private void createNetworkWithGreenSeed() {
+        network = new SimulatedNetwork(1, NetworkProfile.REFERENCE);
+        network.createNode(Role.PUBLISHER);
+        network.createNode(Role.PUBLISHER);
+    }
+
+    /** Every node that starts afterwards lists the nodes from {@code firstIndex} to {@code endIndex} as red seeds. */
+    private SimulatedNode createVolunteerWithRedListing(NatKind natKind, int firstIndex, int endIndex) {
+        List<Seed> seeds = network.getNodes().subList(firstIndex, endIndex).stream()
+                .map(node -> new Seed(node.getAddress(), new Seed.Identity(new NodeId(node.getIndex(), 0), Color.RED)))
+                .toList();
+        network.setSettingsOperator(settings -> new NodeSettings(settings.self(), seeds, settings.replicaCount()));
+        return createVolunteer(natKind, List.of());
     }
 
     private List<SimulatedNode> listRedSeeds(int count) {
