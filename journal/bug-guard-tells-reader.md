@@ -35,7 +35,7 @@ the fix, and 56.9% of 1,810 at 1,000 nodes. The audit measures it on an idle net
 (`OriginAuditTest.closeOfAUsedTunnel…`; `handshakeTimingDuringDownloads…` measures 62% against the limit, and is expected to fail). A node delays at most 12 closes, so several files in a row still show the owner, as do the count and the download itself.
 
 The delay may cost something. In the same runs the guess of a reader at 10% recall rose from 64.0% to 67.8% on `mixed`, and from 63.3% to 70.8% on `reference`, each ± 2.3.
-A second network brought `mixed` back to 64.4%, which suggests chance. `reference` has had no second one.
+A second network brought `mixed` back to 64.4%, which suggests chance. [A queue of decoys](bug-dropped-decoy-offers.md) has since lowered both.
 
 The 51% to 52% of cache timing are within their limit of 55%. A hit replays the first fetch's latency, including a wait at the holder
 (`PathCacheTest.hitDoesNotShowThatTheFirstFetchWaitedInAQueue`, expected to fail). Only a fetch from the holder shows the present latency, and the cache

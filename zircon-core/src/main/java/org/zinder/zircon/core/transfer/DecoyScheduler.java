@@ -1,10 +1,9 @@
 package org.zinder.zircon.core.transfer;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.zinder.zircon.core.client.ChunkSession;
@@ -32,8 +31,11 @@ import org.zinder.zircon.core.model.Padding;
  * network's real downloads, and are at most as frequent. See {@code journal/decoy-downloads.md}.
  */
 public final class DecoyScheduler {
-    /** One decoy of each size class is pending at a time, so this also bounds their rate at any load. */
+    /** Only the first decoy in the queue of a size class has a timer, so this also bounds their rate at any load. */
     private static final Duration MEAN_DELAY = Duration.ofMinutes(15);
+
+    /** With a capacity of 1, a decoy would rarely follow another, so two downloads within minutes would reveal a reader. */
+    private static final int QUEUE_CAPACITY = 3;
 
     /** A decoy is postponed if a task waits longer than this for the processor, or a message for the uplink. */
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(50).toNanos();
@@ -43,8 +45,10 @@ public final class DecoyScheduler {
     private final Color ownColor;
     private final Supplier<List<Peer>> ringNeighbors;
 
-    /** The sender of each pending decoy. Small decoys cannot displace large ones, and a neighbor causes one at a time. */
-    private final Map<Long, NodeId> senderBySizeClass = new HashMap<>(0);
+    /** In the order of their offers. Small decoys cannot displace large ones, and a neighbor causes one at a time. */
+    private final List<PendingDecoy> pendingDecoys = new ArrayList<>(0);
+
+    private record PendingDecoy(NodeId senderId, long sizeClass, FileLayout layout) {}
 
     public DecoyScheduler(Host host, Client client, Color ownColor, Supplier<List<Peer>> ringNeighbors) {
         this.host = host;
@@ -76,20 +80,32 @@ public final class DecoyScheduler {
         int chunkCount = Math.clamp(offer.chunkCount(), 1, KeySlot.COUNT_PER_CHUNK);
         long sizeClass = Math.round(StrictMath.log(chunkCount) / StrictMath.log(2));
         NodeId senderId = sender.getMember().id();
+        int queuedCount = listQueuedDecoys(sizeClass).size();
         if (sender.getColor() != ownColor
                 && ringNeighbors.get().contains(sender)
-                && !senderBySizeClass.containsValue(senderId)
-                && senderBySizeClass.putIfAbsent(sizeClass, senderId) == null) {
-            scheduleDecoy(createLayout(chunkCount), sizeClass);
+                && pendingDecoys.stream()
+                        .noneMatch(pending -> pending.senderId().equals(senderId))
+                && queuedCount < QUEUE_CAPACITY) {
+            PendingDecoy decoy = new PendingDecoy(senderId, sizeClass, createLayout(chunkCount));
+            pendingDecoys.add(decoy);
+            if (queuedCount == 0) {
+                scheduleDecoy(decoy);
+            }
         }
     }
 
-    private void scheduleDecoy(FileLayout layout, long sizeClass) {
+    private List<PendingDecoy> listQueuedDecoys(long sizeClass) {
+        return pendingDecoys.stream()
+                .filter(decoy -> decoy.sizeClass() == sizeClass)
+                .toList();
+    }
+
+    private void scheduleDecoy(PendingDecoy decoy) {
         host.scheduler().schedule((long) (MEAN_DELAY.toNanos() * host.random().nextExponential()), () -> {
             if (client.isIdle() && !isOverloaded()) {
-                startDecoy(layout, sizeClass);
+                startDecoy(decoy);
             } else {
-                scheduleDecoy(layout, sizeClass);
+                scheduleDecoy(decoy);
             }
         });
     }
@@ -98,23 +114,25 @@ public final class DecoyScheduler {
         return Math.max(host.transport().getLagNanos(), host.transport().getQueueDelayNanos()) > MAX_WAIT_NANOS;
     }
 
-    private void startDecoy(FileLayout layout, long sizeClass) {
+    private void startDecoy(PendingDecoy decoy) {
+        FileLayout layout = decoy.layout();
         ChunkSession session = client.openSession();
         ReadAheadBudget budget = new ReadAheadBudget(host.scheduler(), ReadAheadBudget.DEFAULT_CAPACITY_BYTES);
         discardBlocks(
                 session,
                 new FileReader(session, new PaddingDecoder(), budget).openRange(layout, 0, layout.getBlockCount(0)),
-                sizeClass);
+                decoy);
     }
 
-    private void discardBlocks(ChunkSession session, RangeReader range, long sizeClass) {
+    private void discardBlocks(ChunkSession session, RangeReader range, PendingDecoy decoy) {
         range.read(result -> {
             if (result instanceof ReadResult.Success && range.hasRemaining()) {
-                discardBlocks(session, range, sizeClass);
+                discardBlocks(session, range, decoy);
             } else {
                 range.cancel();
                 session.close();
-                senderBySizeClass.remove(sizeClass);
+                pendingDecoys.remove(decoy);
+                listQueuedDecoys(decoy.sizeClass()).stream().findFirst().ifPresent(this::scheduleDecoy);
             }
         });
     }

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.zinder.zircon.core.host.Link;
+import org.zinder.zircon.core.host.TrafficClass;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.message.Message;
 import org.zinder.zircon.core.message.TunnelMessage;
 import org.zinder.zircon.core.model.Chunk;
+import org.zinder.zircon.core.model.ColorSet;
+import org.zinder.zircon.core.model.Member;
 import org.zinder.zircon.core.model.Padding;
 import org.zinder.zircon.testbed.impairment.NetworkProfile;
+import org.zinder.zircon.testbed.simulation.SimulatedNode;
 
 class DecoyTest {
     private static final int DOWNLOAD_COUNT = 40;
@@ -30,6 +34,25 @@ class DecoyTest {
 
             assertThat((double) counter.paddingCount / counter.contentCount).isBetween(0.4, 1.1);
             assertThat(counter.routedPaddingCount).isZero();
+        }
+    }
+
+    @Test
+    void offersThatArriveWhileADecoyIsPendingAreImitatedToo() {
+        try (AuditNetwork network = new AuditNetwork(new AuditOptions(200, 100, 1, NetworkProfile.REFERENCE, 1), 16)) {
+            Member receiver = network.getNodes().getFirst().getMember();
+            ChunkCounter counter = new ChunkCounter();
+            network.installInterceptors(_ -> counter);
+
+            for (SimulatedNode sender : network.getNodes().subList(1, 4)) {
+                network.getTap(sender)
+                        .findClosestLink(receiver.getLocation(), ColorSet.of(receiver.color()))
+                        .orElseThrow()
+                        .send(new Message.DecoyOffer(AuditNetwork.DOCUMENT_CHUNK_COUNT), TrafficClass.CONTROL);
+            }
+            network.simulator.runFor(Duration.ofHours(3));
+
+            assertThat(counter.paddingCount).isGreaterThan(2 * AuditNetwork.DOCUMENT_CHUNK_COUNT);
         }
     }
 
