@@ -10,9 +10,23 @@
 
 **Test.** `SavedProofTest.proofsUseHalfOfTheFreeSpaceReserve`.
 
+## With 32 MiB free or less
+
+**Fix.** The store then lowers its slot limit by the size of its proofs, 0.9%. The node hands off chunks as after a lowered quota, and the
+proofs take the freed space. This happens once until the disk has space again, so a program that takes whatever is freed cannot drain the store.
+On 16 real nodes, a holder with 20 MB free shrank from 777 to 770 slots, wrote 766 proofs within 50 s, and still had 20 MB free.
+
+**Cost.** Each restart on such a disk can take another 0.9% of the capacity, if a proof is missing.
+
+**Test.** `proofIsSavedAfterHalfOfTheReserveIsUsed`.
+
 ## Open: no space at all
 
-A store saves no proof with 32 MiB free or less, or while its slots take over 99.1% of its quota. The index and `state.json` need the rest of the reserve.
-A fix would hand off chunks to free disk space, or set aside each slot's proof in advance. Neither was tried.
+That fix fails in two cases:
 
-**Test.** `proofIsSavedAfterHalfOfTheReserveIsUsed` is expected to fail.
+- The disk stays at 4 MiB free or less. The index's log needs that much, and without it the store cannot commit the deletions that would free space.
+- No chunk can be handed off. A proof could then only replace a copy that fewer than 12 others confirm.
+
+Setting the space aside in advance would not help the stores of earlier releases.
+
+**Test.** `proofIsSavedOnAFileSystemThatStaysFull` is expected to fail.

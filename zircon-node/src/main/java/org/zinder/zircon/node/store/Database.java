@@ -45,6 +45,7 @@ final class Database {
     private final SlotFile slots;
     private final WatermarkFile watermarkFile;
     private final ProofFile proofFile;
+    private final ProofReservation proofReservation = new ProofReservation();
     private final long quotaBytes;
     private final List<IndexReader> readers;
     private final DiskMonitor monitor;
@@ -169,9 +170,17 @@ final class Database {
         return slotLimit;
     }
 
-    /** Whether the quota covers a proof for every slot, and the file system has more than half of its reserve. Slots never use that reserve. */
-    boolean hasProofSpace() {
-        return occupancy.slotCount() <= getQuotaSlotCount() && monitor.getUsableBytes() > FREE_SPACE_RESERVE_BYTES / 2;
+    /**
+     * Returns whether the quota and the file system have space for a proof. Proofs use half of the reserve, and after that
+     * the space that compaction frees for them.
+     */
+    synchronized boolean requestProofSpace() {
+        long slotCount = occupancy.slotCount();
+        if (monitor.getUsableBytes() > FREE_SPACE_RESERVE_BYTES / 2) {
+            return slotCount <= getQuotaSlotCount();
+        }
+        proofReservation.reserveSlots(slotCount);
+        return slotCount <= getMaxSlotCount() && monitor.getUsableBytes() > StoreLayout.FIXED_COST_BYTES;
     }
 
     long getFaultCount() {
@@ -463,7 +472,7 @@ final class Database {
     private boolean compactSlots() throws IOException, SQLException {
         long initialSlotCount = occupancy.slotCount();
         if (needsCompaction()) {
-            long count = Math.min(occupancy.slotCount() - getQuotaSlotCount(), MAX_CHANGES_PER_TRANSACTION);
+            long count = Math.min(occupancy.slotCount() - getMaxSlotCount(), MAX_CHANGES_PER_TRANSACTION);
             // Otherwise a power loss could leave the truncated file below its watermark.
             writeWatermark(initialSlotCount - count, true);
             runTransaction(transaction -> transaction.compactSlots(count));
@@ -475,9 +484,9 @@ final class Database {
         return occupancy.slotCount() < initialSlotCount && needsCompaction();
     }
 
-    /** The file exceeds the quota only after an operator has lowered it. */
+    /** The file is too large only after an operator has lowered the quota, or proofs have taken a share. */
     private boolean needsCompaction() {
-        return !usesOverlay && occupancy.slotCount() > getQuotaSlotCount() && occupancy.freeSlotCount() > 0;
+        return !usesOverlay && occupancy.slotCount() > getMaxSlotCount() && occupancy.freeSlotCount() > 0;
     }
 
     private void runTransaction(Changes changes) throws IOException, SQLException {
@@ -508,9 +517,14 @@ final class Database {
         return StoreLayout.getSlotLimit(quotaBytes, proofFile.isInUse());
     }
 
+    private long getMaxSlotCount() {
+        return Math.min(getQuotaSlotCount(), proofReservation.getSlotLimit());
+    }
+
     private void updateSlotLimit() {
         monitor.measureSpace();
-        slotLimit = Math.min(getQuotaSlotCount(), occupancy.slotCount() + getGrowthSlotCount());
+        proofReservation.releaseIfDiskHasSpace(getGrowthSlotCount());
+        slotLimit = Math.min(getMaxSlotCount(), occupancy.slotCount() + getGrowthSlotCount());
     }
 
     private long getGrowthSlotCount() {

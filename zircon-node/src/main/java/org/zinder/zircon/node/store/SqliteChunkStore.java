@@ -165,7 +165,7 @@ public final class SqliteChunkStore implements ChunkStore, Closeable {
                     OptionalLong slot = transaction.findSlot(key);
                     boolean written = slot.isPresent()
                             && slots.isAtPath()
-                            && database.hasProofSpace()
+                            && database.requestProofSpace()
                             && proofFile.writeProof(slot.getAsLong(), key, proof);
                     return () -> deliver(() -> callback.accept(written));
                 },

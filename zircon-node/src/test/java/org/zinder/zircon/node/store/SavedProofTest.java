@@ -77,9 +77,34 @@ class SavedProofTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a store frees no disk space for proofs", withExceptions = AssertionError.class)
     void proofIsSavedAfterHalfOfTheReserveIsUsed() throws IOException {
-        assertProofIsSaved(Database.FREE_SPACE_RESERVE_BYTES / 2);
+        try (StoreHarness harness = new StoreHarness(directory)) {
+            harness.writeAll(CHUNKS);
+            harness.slots.usableBytes = Database.FREE_SPACE_RESERVE_BYTES / 2;
+            harness.deleteChunk(CHUNKS.getFirst().getKey());
+
+            assertThat(writeProof(harness, CHUNKS.getLast())).isFalse();
+            harness.runMaintenance(1);
+            assertThat(writeProof(harness, CHUNKS.getLast())).isTrue();
+
+            harness.assertHoldsExactly(List.of(CHUNKS.get(1), CHUNKS.getLast().withProofs(List.of(PROOF))));
+            assertThat(directory.resolve(StoreLayout.SLOT_FILE_NAME)).hasSize(2L * SlotFile.RECORD_SIZE_BYTES);
+
+            // usableBytes has not risen, as if another program had taken the freed space.
+            harness.deleteChunk(CHUNKS.get(1).getKey());
+            assertThat(writeProof(harness, CHUNKS.getLast())).isTrue();
+            assertThat(harness.store.getCapacityBytes()).isEqualTo(2L * Chunk.SIZE_BYTES);
+
+            harness.slots.usableBytes = 2 * Database.FREE_SPACE_RESERVE_BYTES;
+            harness.runMaintenance(1);
+            assertThat(harness.store.getCapacityBytes()).isGreaterThan(3L * Chunk.SIZE_BYTES);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the index needs the last free space", withExceptions = AssertionError.class)
+    void proofIsSavedOnAFileSystemThatStaysFull() throws IOException {
+        assertProofIsSaved(0);
     }
 
     private void assertProofIsSaved(long usableBytes) throws IOException {
