@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.zinder.zircon.core.table.Cursor;
 import org.zinder.zircon.core.table.KeyRange;
 import org.zinder.zircon.core.table.Level;
+import org.zinder.zircon.core.table.PageAddress;
 import org.zinder.zircon.core.table.PageSource;
 
 /**
@@ -83,15 +85,19 @@ final class IndexSearch {
     /** The usable lists from the shortest on. Among equal leaf counts, a longer term is likely to be rarer. */
     private List<PostingList> measureLists() throws IOException {
         Set<SearchQuery.Term> terms = query.listRequiredTerms();
-        terms.forEach(term -> root.postings().prefetchReferences(source, term.getPostingRange(), 2));
+        terms.stream()
+                .flatMap(term -> term.listPostingRanges().stream())
+                .forEach(range -> root.postings().prefetchReferences(source, range, 2));
         List<PostingList> lists = new ArrayList<>();
         for (SearchQuery.Term term : terms) {
             int leafCount = 0;
             for (Level level : root.postings().getLevels()) {
-                leafCount = Math.max(
-                        leafCount,
-                        level.listLeaves(source, term.getPostingRange(), MAX_COUNTED_LEAF_COUNT)
-                                .size());
+                Set<PageAddress> leaves = new HashSet<>();
+                for (KeyRange range : term.listPostingRanges()) {
+                    level.listLeaves(source, range, MAX_COUNTED_LEAF_COUNT)
+                            .forEach(leaf -> leaves.add(leaf.getAddress()));
+                }
+                leafCount = Math.max(leafCount, leaves.size());
             }
             if (!term.isPrefix() || leafCount <= MAX_PREFIX_LEAF_COUNT) {
                 lists.add(new PostingList(term, leafCount));
@@ -133,7 +139,7 @@ final class IndexSearch {
             PostingList list = lists.get(index);
             leafCounts[index] = Math.min(list.leafCount(), remainingCount / (lists.size() - index));
             remainingCount -= leafCounts[index];
-            root.postings().prefetchLeaves(source, List.of(list.term().getPostingRange()), leafCounts[index]);
+            root.postings().prefetchLeaves(source, list.term().listPostingRanges(), leafCounts[index]);
         }
         return leafCounts;
     }
@@ -145,16 +151,19 @@ final class IndexSearch {
     }
 
     private Cursor<Integer> readIds(SearchQuery.Term term) throws IOException {
-        Cursor<Integer> ids = root.postings()
-                .scanRows(source, term.getPostingRange(), term.isPrefix() ? MAX_PREFIX_LEAF_COUNT : READ_AHEAD_COUNT)
-                .map(SearchRows::decodeDocumentId);
-        return term.isPrefix() ? Cursor.ofIterator(Arrays.stream(sortIds(ids)).iterator()) : ids;
+        if (!term.isPrefix()) {
+            return scanIds(term.listPostingRanges().getFirst(), READ_AHEAD_COUNT);
+        }
+        IntStream.Builder ids = IntStream.builder();
+        for (KeyRange range : term.listPostingRanges()) {
+            scanIds(range, MAX_PREFIX_LEAF_COUNT).forEach(ids::add);
+        }
+        return Cursor.ofIterator(
+                Arrays.stream(ids.build().sorted().distinct().toArray()).iterator());
     }
 
-    private static int[] sortIds(Cursor<Integer> ids) throws IOException {
-        IntStream.Builder builder = IntStream.builder();
-        ids.forEach(builder::add);
-        return builder.build().sorted().distinct().toArray();
+    private Cursor<Integer> scanIds(KeyRange range, int readAheadCount) throws IOException {
+        return root.postings().scanRows(source, range, readAheadCount).map(SearchRows::decodeDocumentId);
     }
 
     private static Cursor<Integer> intersectIds(Cursor<Integer> leftIds, Cursor<Integer> rightIds) {

@@ -32,9 +32,25 @@ public final class SearchQuery {
     private final List<String> unspacedPrefixes = new ArrayList<>();
     private final Predicate<String> prefilter;
 
-    record Term(String text, boolean isPrefix) {
-        KeyRange getPostingRange() {
-            return KeyRange.ofPrefix(isPrefix ? text.getBytes(UTF_8) : SearchRows.encodeTermPrefix(text));
+    /** A prefix that {@code maySpanWords} also matches an index term with which it starts. */
+    record Term(String text, boolean isPrefix, boolean maySpanWords) {
+        Term(String text, boolean isPrefix) {
+            this(text, isPrefix, false);
+        }
+
+        boolean matchesIndexTerm(String indexTerm) {
+            return isPrefix
+                    ? indexTerm.startsWith(text) || (maySpanWords && text.startsWith(indexTerm))
+                    : indexTerm.equals(text);
+        }
+
+        List<KeyRange> listPostingRanges() {
+            List<KeyRange> ranges = new ArrayList<>();
+            for (int length = 1; maySpanWords && length < text.length(); length++) {
+                ranges.add(KeyRange.ofPrefix(SearchRows.encodeTermPrefix(text.substring(0, length))));
+            }
+            ranges.add(KeyRange.ofPrefix(isPrefix ? text.getBytes(UTF_8) : SearchRows.encodeTermPrefix(text)));
+            return ranges;
         }
     }
 
@@ -71,7 +87,7 @@ public final class SearchQuery {
     private void addUnspacedPrefix(List<String> parts) {
         for (String part : parts) {
             boolean isUnspaced = UNSPACED_LETTER.matcher(part).find();
-            terms.add(new Term(part, isUnspaced));
+            terms.add(new Term(part, isUnspaced, isUnspaced));
             if (isUnspaced) {
                 break;
             }
@@ -88,10 +104,7 @@ public final class SearchQuery {
             return false;
         }
         Set<String> itemTerms = analyzer.extractIndexTerms(item.getSearchText());
-        return terms.stream()
-                        .allMatch(term -> term.isPrefix()
-                                ? itemTerms.stream().anyMatch(text -> text.startsWith(term.text()))
-                                : itemTerms.contains(term.text()))
+        return terms.stream().allMatch(term -> itemTerms.stream().anyMatch(term::matchesIndexTerm))
                 && unspacedPrefixes.stream()
                         .allMatch(prefix -> String.join("", analyzer.extractQueryTerms(item.getSearchText()))
                                 .contains(prefix));

@@ -25,7 +25,7 @@ import org.zinder.zircon.node.transfer.PathResolver;
 
 /**
  * Turns links into entries that refer to their content. A directory gives one entry for each of its own. An instance
- * belongs to one command, and resolves each name once.
+ * belongs to one command, and resolves each name at most once.
  */
 final class LinkImporter {
     private static final int MAX_CONCURRENT_LISTING_COUNT = 16;
@@ -42,9 +42,9 @@ final class LinkImporter {
         directories = new DirectoryClient(client);
     }
 
-    /** Makes links to {@code name} stand for {@code edition}, unless they already stand for one. */
+    /** Makes links to {@code name} stand for {@code edition}. */
     void pinEdition(FileLink name, FileLink edition) {
-        editionsByName.putIfAbsent(name, edition);
+        editionsByName.put(name, edition);
     }
 
     void importLinks(CollectionUpdate update, BaseEdition base, EditionPlanner planner) throws IOException {

@@ -3,6 +3,7 @@ package org.zinder.zircon.node.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -60,12 +61,23 @@ final class Router implements Handler {
         throw createNoRouteProblem(exchange, path);
     }
 
-    /** A handler would save a partial body as the whole content (RFC 9110, section 14.5). */
+    /** A handler would save a partial or compressed body as the whole content (RFC 9110, section 14.5). */
     private static void requireCompleteBody(Exchange exchange) {
         HttpMethod method = exchange.getMethod();
-        if ((method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT))
-                && exchange.getHeader(HttpHeaderNames.CONTENT_RANGE) != null) {
+        if (!method.equals(HttpMethod.POST) && !method.equals(HttpMethod.PUT)) {
+            return;
+        }
+        if (exchange.getHeader(HttpHeaderNames.CONTENT_RANGE) != null) {
             throw Problem.badRequest("the request header Content-Range is not supported; send the whole body");
+        }
+        requireCoding(exchange, HttpHeaderNames.CONTENT_ENCODING, "identity");
+        requireCoding(exchange, HttpHeaderNames.TRANSFER_ENCODING, "chunked");
+    }
+
+    private static void requireCoding(Exchange exchange, AsciiString headerName, String supportedCoding) {
+        if (exchange.getHeader(headerName) instanceof String coding && !coding.equalsIgnoreCase(supportedCoding)) {
+            throw Problem.badRequest("the request header " + headerName + " must be absent or " + supportedCoding
+                    + "; send the body uncompressed");
         }
     }
 

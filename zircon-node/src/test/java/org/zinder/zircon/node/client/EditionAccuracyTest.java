@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,32 @@ class EditionAccuracyTest extends ClientFixture {
 
         assertThat(listEntries(link)).extracting(CollectionEntry::getPath).containsExactly("draft.txt");
         assertThat(readFile(link, "draft.txt")).isEqualTo("draft.txt");
+    }
+
+    @Test
+    void retryReadsThePublishedNameInTheEditionOfTheWinner() throws IOException {
+        NameKey key = NameKey.generate(new SplittableRandom(1));
+        CollectionPublisher winner = new CollectionPublisher(client, state, ProgressListener.NONE);
+        Path first = Files.writeString(output.resolve("first.txt"), "first");
+        Path second = Files.writeString(output.resolve("second.txt"), "second");
+        winner.publishToName(key, new CollectionUpdate().addSource("2027/", new LocalSource(first, null)));
+        createFiles("local.txt");
+        AtomicBoolean hasRaced = new AtomicBoolean();
+        CollectionPublisher loser = new CollectionPublisher(client, state, (_, _) -> {
+            if (!hasRaced.getAndSet(true)) {
+                assertThatCode(() -> winner.publishToName(
+                                key, new CollectionUpdate().addSource("2027/", new LocalSource(second, null))))
+                        .doesNotThrowAnyException();
+            }
+        });
+
+        CollectionPublisher.Result result =
+                loser.publishToName(key, replaceWithInput().addLink("2027", new LinkTarget(key.getLink(), "2027")));
+
+        assertThat(result.editionNumber()).isEqualTo(3);
+        assertThat(listEntries(result.link()))
+                .extracting(CollectionEntry::getPath)
+                .containsExactly("2027/first.txt", "2027/second.txt", "local.txt");
     }
 
     @ParameterizedTest

@@ -47,6 +47,17 @@ class FileEndpointsTest {
         return "/v1/files/" + server.publishFile("film.mp4", content);
     }
 
+    @Test
+    void compressedUploadGets400() throws Exception {
+        assertProblem(
+                server.sendWithToken(API_TOKEN, "POST", "/v1/files", createBytes(100), "Content-Encoding", "gzip"),
+                400);
+        assertThat(server.sendWithToken(
+                                API_TOKEN, "POST", "/v1/files", createBytes(100), "Content-Encoding", "identity")
+                        .statusCode())
+                .isEqualTo(201);
+    }
+
     @ParameterizedTest
     @CsvSource({"POST, /v1/files", "PUT, /v1/chunks"})
     void partialUploadGets400(String method, String path) throws Exception {

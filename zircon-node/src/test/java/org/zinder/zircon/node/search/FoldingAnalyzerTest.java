@@ -80,6 +80,8 @@ class FoldingAnalyzerTest {
             quran           | Qur´an.pdf
             aujourd'hui     | L'Afrique d'aujourd'hui.pdf
             ประวั*           | ประวัติศาสตร์.pdf
+            คำบ*            | คำบรรยาย.pdf
+            พบก*            | พบการซ้ำ.pdf
             """)
     void queryFindsTheNameThroughTheIndex(String words, String name) throws IOException {
         assertThat(searchNames(words, name, "other.txt")).containsExactly(name);

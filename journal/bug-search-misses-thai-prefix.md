@@ -1,0 +1,8 @@
+# Search missed a Thai prefix that spans two words
+
+- **Found by:** an independent test of the clients.
+- **Symptom:** `คำบ*` did not find `คำบรรยาย.pdf`. Some Lao and Khmer prefixes failed too.
+- **Cause:** ICU leaves a short prefix whole, but splits the full text inside it. No index term then starts with the prefix.
+- **Fix:** Such a prefix also looks up each term with which it starts. The whole prefix must still occur in the text.
+- **Cost:** More candidates to fetch if the prefix starts with a common word.
+- **Test:** `FoldingAnalyzerTest.queryFindsTheNameThroughTheIndex`.
