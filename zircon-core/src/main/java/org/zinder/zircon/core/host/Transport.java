@@ -52,6 +52,11 @@ public interface Transport {
     /** The configured or measured upload capacity. */
     int getUplinkBytesPerSecond();
 
+    /** Whether this process was just stopped for so long that peers may have closed links that still seem open. */
+    default boolean mayHaveStaleLinks() {
+        return false;
+    }
+
     /** The rate at which this node receives, while its downlink is too slow for what its peers send. */
     default OptionalInt getCongestedDownlinkBytesPerSecond() {
         return OptionalInt.empty();

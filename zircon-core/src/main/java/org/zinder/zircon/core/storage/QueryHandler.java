@@ -168,10 +168,17 @@ final class QueryHandler {
         });
     }
 
-    /** The node abstains instead of denying {@code key} while it writes a chunk whose key matches {@code isRequested}. */
+    /**
+     * The node abstains instead of denying {@code key} while it writes a chunk whose key matches {@code isRequested}. It also
+     * abstains right after a suspension, when no link has yet timed out to show that it may have missed inserts.
+     */
     private KeyState getMissingKeyState(ChunkKey key, Predicate<ChunkKey> isRequested) {
         KeyState state = repair.getMissingKeyState(key);
-        return state == KeyState.DENIED && openWriteKeys.stream().anyMatch(isRequested) ? KeyState.UNKNOWN : state;
+        return state == KeyState.DENIED
+                        && (openWriteKeys.stream().anyMatch(isRequested)
+                                || host.transport().mayHaveStaleLinks())
+                ? KeyState.UNKNOWN
+                : state;
     }
 
     private boolean tryStartRead(Consumer<Answer> callback) {

@@ -30,6 +30,7 @@ final class LivenessMonitor {
     private volatile long sweepNanos;
     private volatile OptionalLong resumeNanos = OptionalLong.empty();
     private long sweepWallMillis;
+    private long linksVerifiedAtNanos;
     private volatile long eventLoopLagNanos;
 
     LivenessMonitor(ConnectionTable connections, long nowNanos, long wallMillis) {
@@ -37,6 +38,7 @@ final class LivenessMonitor {
         this.outageDetector = new OutageDetector(nowNanos);
         this.rebuildingLag = new RebuildingLag(nowNanos);
         this.sweepNanos = nowNanos;
+        this.linksVerifiedAtNanos = nowNanos;
         this.sweepWallMillis = wallMillis;
     }
 
@@ -55,6 +57,16 @@ final class LivenessMonitor {
                 || resumeNanos.stream().anyMatch(nanos -> nowNanos - nanos < period.toNanos());
     }
 
+    /** True from the end of a stop that outlasted the peers' timeout, until a sweep has closed the silent links. */
+    boolean mayHaveStaleLinks(long nowNanos, long wallMillis) {
+        return exceedsSilenceTimeout(nowNanos, wallMillis) || sweepNanos - linksVerifiedAtNanos < 0;
+    }
+
+    private boolean exceedsSilenceTimeout(long nowNanos, long wallMillis) {
+        return nowNanos - sweepNanos > Link.SILENCE_TIMEOUT.toNanos()
+                || wallMillis - sweepWallMillis > Link.SILENCE_TIMEOUT.toMillis();
+    }
+
     /**
      * The monotonic clock stops while a machine is suspended, so only the wall clock shows a suspension. Since it may
      * also be wrong, a step in it closes no link and only triggers probes.
@@ -65,6 +77,10 @@ final class LivenessMonitor {
         boolean wasStopped = wasPaused || wallMillis - sweepWallMillis > MAX_SWEEP_GAP.toMillis();
         if (wasPaused) {
             resumeNanos = OptionalLong.of(nowNanos);
+        }
+        if (exceedsSilenceTimeout(nowNanos, wallMillis)) {
+            linksVerifiedAtNanos = nowNanos
+                    + TIMEOUT_AFTER_PAUSE.plus(SWEEP_INTERVAL.multipliedBy(2)).toNanos();
         }
         sweepNanos = nowNanos;
         sweepWallMillis = wallMillis;

@@ -170,6 +170,11 @@ public final class QuicTransport implements Transport, AutoCloseable {
         return congestionMonitor.getCongestedDownlinkBytesPerSecond();
     }
 
+    @Override
+    public boolean mayHaveStaleLinks() {
+        return linkContext.monitor().mayHaveStaleLinks(System.nanoTime(), System.currentTimeMillis());
+    }
+
     /** Whether the event loop resumed from a pause of seconds within the last {@code period}. Thread-safe. */
     public boolean wasPausedWithin(Duration period) {
         return linkContext.monitor().wasPausedWithin(period, System.nanoTime());

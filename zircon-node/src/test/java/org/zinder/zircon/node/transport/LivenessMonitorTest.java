@@ -38,6 +38,24 @@ class LivenessMonitorTest {
         assertThat(monitor.wasPausedWithin(period, elapsed.toNanos())).isFalse();
     }
 
+    @Test
+    void linksAreStaleFromASuspensionUntilTheirProbesHaveTimedOut() {
+        Duration suspension = Duration.ofMinutes(1);
+        assertThat(monitor.mayHaveStaleLinks(0, 0)).isFalse();
+
+        for (int count = 0; count < 9; count++) {
+            assertThat(monitor.mayHaveStaleLinks(
+                            elapsed.toNanos(), elapsed.plus(suspension).toMillis()))
+                    .isTrue();
+            elapsed = elapsed.plus(LivenessMonitor.SWEEP_INTERVAL);
+            monitor.sweep(elapsed.toNanos(), elapsed.plus(suspension).toMillis());
+        }
+
+        assertThat(monitor.mayHaveStaleLinks(
+                        elapsed.toNanos(), elapsed.plus(suspension).toMillis()))
+                .isFalse();
+    }
+
     private void sweepWithLag(Duration lag) {
         elapsed = elapsed.plus(LivenessMonitor.SWEEP_INTERVAL).plus(lag);
         monitor.sweep(elapsed.toNanos(), elapsed.toMillis());
