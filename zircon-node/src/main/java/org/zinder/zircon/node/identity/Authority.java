@@ -121,10 +121,7 @@ public final class Authority {
             throw new InvalidIdentityException(
                     "the invite count must be between 1 and " + MAX_INVITES_PER_CALL + ", got " + count);
         }
-        if (bulletins.hasConflict()) {
-            throw new InvalidIdentityException(
-                    "the authority has diverging bulletins; run 'zircon network bulletin' to merge them first");
-        }
+        requireNoConflict();
         long firstIndex = role == Role.READER ? 0 : counter.reserve(count);
         return LongStream.range(firstIndex, firstIndex + count)
                 .parallel()
@@ -189,6 +186,17 @@ public final class Authority {
                 .count();
         return !bulletins.hasCurrentStampKey()
                 || (replacementCount > 1 && getBulletin().stampKeySalt() == 0);
+    }
+
+    void requireNoConflict() {
+        if (bulletins.hasConflict()) {
+            throw new InvalidIdentityException(
+                    "the authority has diverging bulletins; run 'zircon network bulletin' to merge them first");
+        }
+    }
+
+    boolean hasConflict() {
+        return bulletins.hasConflict();
     }
 
     boolean hasDivergingSeeds() {

@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.membership.SignedBulletin;
+import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Role;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.node.files.SmallFiles;
@@ -89,6 +92,52 @@ public final class BulletinIssuer {
         });
     }
 
+    /**
+     * The seeds of an invite's bulletin override its own, so this signs a successor if a seed's file differs from the
+     * bulletin of {@code authority}. Returns the authority for new invites. The caller holds the lock.
+     */
+    Authority signChangedSeeds(Authority authority) throws IOException {
+        SeedInvites seedInvites = new SeedInvites(authority, directory);
+        List<Seed> seeds = seedInvites.listSeeds(Map.of());
+        Bulletin previous = authority.getBulletin();
+        if (previous.seeds().isEmpty() || previous.seeds().containsAll(seeds)) {
+            return authority;
+        }
+        Authority merged = Authority.load(directory);
+        if (!listSeedColors(seeds).equals(listSeedColors(previous.seeds()))) {
+            merged.requireNoConflict();
+        }
+        // A merge can replace the stamp key, so it is left to the operator. Readers accept any seed of the listed
+        // color.
+        if (merged.hasConflict()) {
+            return authority;
+        }
+        SignedBulletin signed =
+                authority.signBulletin(previous.createSuccessor().withSeeds(seeds));
+        Authority current = authority.withBulletin(signed);
+        new AuthorityDirectory(directory).upgradeFormat();
+        seedInvites.recordInvites(Map.of());
+        writeBulletin(signed);
+        new SeedInvites(current, directory).recordSeedIds();
+        LoggerFactory.getLogger(BulletinIssuer.class)
+                .warn(
+                        "Signed bulletin {} for the new invites, because a seed's invite has changed. If an earlier"
+                                + " bulletin is not announced yet, repeat its 'zircon network bulletin' command",
+                        signed.content().sequence());
+        return current;
+    }
+
+    private static List<Optional<Color>> listSeedColors(List<Seed> seeds) {
+        return seeds.stream()
+                .map(seed -> Optional.ofNullable(seed.identity()).map(Seed.Identity::color))
+                .toList();
+    }
+
+    private void writeBulletin(SignedBulletin signed) throws IOException {
+        BulletinFile.write(directory.resolve(Authority.BULLETIN_FILE_NAME), signed.encoded());
+        BulletinFile.write(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME), signed.encoded());
+    }
+
     private Result issueWithLock(Changes changes) throws IOException {
         List<InviteRegistry.Entry> entries = registry.listEntries();
         Authority previous = Authority.load(directory);
@@ -130,8 +179,7 @@ public final class BulletinIssuer {
             changeNames.add(stampKeyName);
         }
         List<String> unreported = addUnreportedChanges(changeNames);
-        BulletinFile.write(directory.resolve(Authority.BULLETIN_FILE_NAME), signed.encoded());
-        BulletinFile.write(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME), signed.encoded());
+        writeBulletin(signed);
 
         boolean hasNewStampKey = unreported.contains(stampKeyName);
         List<Path> publisherFiles = new ArrayList<>();

@@ -84,6 +84,7 @@ public final class InviteRegistry {
         Authority authority = Authority.loadForMinting(directory);
         byte[] seedIdentities = new SeedInvites(authority, directory).readIdentities();
         List<Invite> invites = authority.mintInvites(role, count);
+        Authority current = new BulletinIssuer(directory).signChangedSeeds(authority);
         if (SmallFiles.isPresent(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME))) {
             new AuthorityDirectory(directory).upgradeFormat();
         }
@@ -94,7 +95,8 @@ public final class InviteRegistry {
         List<Path> files = new ArrayList<>();
         for (Invite invite : invites) {
             files.add(getFile(createEntry(invite, label)));
-            invite.withField(InviteField.SEED_IDENTITIES, seedIdentities)
+            current.renewInvite(invite)
+                    .withField(InviteField.SEED_IDENTITIES, seedIdentities)
                     .withField(InviteField.HOME_LINK, homeLink == null ? new byte[0] : homeLink.toBytes())
                     .write(files.getLast());
         }

@@ -96,6 +96,24 @@ class AuthorityRecoveryTest {
     }
 
     @Test
+    void changedSeedColorRequiresAMergeBeforeMinting() throws IOException {
+        Path seedFile = seedInvites.getFile(SEEDS.getFirst());
+        SignedBulletin backup = issueBulletin(NO_CHANGES).bulletin();
+        SignedBulletin ofNode = issueBulletin(NEW_STAMP_KEY).bulletin();
+        restoreBulletin(backup);
+        revokeInvites(List.of(seedFile));
+        BulletinFile.write(bulletinFile, ofNode.encoded());
+        assertThat(Invite.read(createPublisher()).findSignedBulletin()).contains(ofNode.encoded());
+
+        Authority.load(directory).mint(Role.VOLUNTEER, Color.ALL.getLast()).write(seedFile);
+
+        assertThatThrownBy(this::createPublisher).hasMessageContaining("diverging bulletins");
+        SignedBulletin merged = issueBulletin(NO_CHANGES).bulletin();
+        assertThat(merged.content().seeds().getFirst()).matches(seed -> seed.hasColor(Color.ALL.getLast()));
+        assertThat(Invite.read(createPublisher()).findSignedBulletin()).contains(merged.encoded());
+    }
+
+    @Test
     void nextBulletinMergesTheDivergingOnesOfANode() throws IOException {
         Path publisher = createPublisher();
         SignedBulletin backup = issueBulletin(NO_CHANGES).bulletin();

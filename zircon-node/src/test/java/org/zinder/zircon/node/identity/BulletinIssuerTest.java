@@ -120,6 +120,34 @@ class BulletinIssuerTest {
     }
 
     @Test
+    void bulletinOfANewInviteNamesTheCopiedSeedInvite() throws IOException {
+        SignedBulletin previous =
+                issueBulletin(new Changes(List.of(), true, List.of(), 17)).bulletin();
+        Invite copied = createInvite(Role.PUBLISHER);
+        assertThat(copied.findSignedBulletin()).contains(previous.encoded());
+        copied.write(new SeedInvites(Authority.load(directory), directory).getFile(FIRST_SEED));
+
+        List<Invite> readers = List.of(createInvite(Role.READER), createInvite(Role.READER));
+
+        assertThat(Authority.load(directory).getBulletin())
+                .isEqualTo(previous.content()
+                        .createSuccessor()
+                        .withSeeds(List.of(new Seed(FIRST_SEED, Seed.Identity.of(copied.getMember())))));
+        for (Invite reader : readers) {
+            assertThat(reader.findSignedBulletin())
+                    .contains(BulletinFile.read(directory.resolve(Authority.SIGNED_BULLETIN_FILE_NAME)));
+        }
+    }
+
+    /** A network whose first invites hold a bulletin would start only with an announcement. */
+    @Test
+    void mintingSignsNoFirstBulletinForACopiedSeedInvite() throws IOException {
+        createInvite(Role.PUBLISHER).write(new SeedInvites(Authority.load(directory), directory).getFile(FIRST_SEED));
+
+        assertThat(createInvite(Role.READER).findSignedBulletin()).isEmpty();
+    }
+
+    @Test
     void seedDirectoryHoldsOnlyInvites() throws IOException {
         issueBulletin(Changes.ofRevocations(List.of()));
 
