@@ -1,6 +1,7 @@
 package org.zinder.zircon.testbed.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinder.zircon.testbed.web.Browser.FRAME;
 
 import java.io.IOException;
 import java.util.Map;
@@ -24,5 +25,27 @@ class KnownIssuesBrowserTest extends BrowserTestBase {
         });
 
         assertThat(apiProxy.getReceivedText().substring(offset)).doesNotContainIgnoringCase("Bearer");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the copy of a custom element has another tag", withExceptions = AssertionError.class)
+    void typeSelectorHidesACustomElement() throws IOException {
+        String html = "<style>x-y { display: none }</style>shown <x-y>hidden</x-y> end";
+        browser.openLink(publishTexts(Map.of("a.html", html)) + "/a.html");
+        browser.waitForFrameText("end");
+
+        assertThat(browser.evaluateScript(FRAME + ".body.innerText.trim()")).isEqualTo("shown end");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a compound's hyphen at a line end looks like hyphenation",
+            withExceptions = AssertionError.class)
+    void textViewKeepsTheHyphenOfAWrappedCompound() throws IOException {
+        browser.resizeWindow(Browser.PHONE_SIZE);
+        openFile("a.pdf", PdfFixture.createTextPage("12 TL (anti-) ' (war poems) '"));
+        browser.waitForFrameText("poems");
+
+        assertThat((String) browser.evaluateScript(FRAME + ".body.innerText")).contains("anti-war");
     }
 }

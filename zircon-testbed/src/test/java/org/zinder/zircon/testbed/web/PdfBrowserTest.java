@@ -52,6 +52,36 @@ class PdfBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void wordsThatWrapAtAHyphenAreFoundInBothViews() throws IOException {
+        String query = "Jean-Paul wrote anti-war poems in 1914-1918";
+        openFile(
+                "a.pdf",
+                PdfFixture.createTextPage(
+                        "12 TL (Jean-) ' (Paul wrote anti-) ' (war po-) ' (ems in 1914-) ' (1918) '"));
+        browser.waitForText(".textLayer", "1918");
+        browser.waitForElement(".search input").sendKeys(query, Keys.ENTER);
+        browser.waitForText(".search", "1 of 1");
+        browser.clickButton("Text view");
+        browser.waitForFrameText("1914-1918");
+        browser.waitForElement(".book .search input").sendKeys(query, Keys.ENTER);
+        browser.waitForText(".book .search", "1 of 1");
+    }
+
+    @Test
+    void textViewKeepsSuperscriptsAndSubscripts() throws IOException {
+        browser.resizeWindow(Browser.PHONE_SIZE);
+        openFile("a.pdf", PdfFixture.createTextPage("""
+                /Text 7 Tf 4 Ts (1) Tj /Text 10 Tf 0 Ts (5 t of CO) Tj /Text 7 Tf -2 Ts (2) Tj
+                /Text 10 Tf 0 Ts (/10) Tj /Text 7 Tf 4 Ts (6) Tj
+                /Text 10 Tf 0 Ts 0 -12 Td (S) Tj /Text 7 Tf (MALL) Tj
+                """));
+        browser.waitForFrameText("SMALL");
+
+        assertThat(browser.evaluateScript(FRAME + ".querySelector('p').innerHTML"))
+                .isEqualTo("<sup>1</sup>5 t of CO<sub>2</sub>/10<sup>6</sup>\nSMALL");
+    }
+
+    @Test
     void scanShowsItsFirstPageEarlyAndRecoversFromAnOutage() throws IOException {
         byte[] scan = PdfFixture.createBook(40, 70);
         // Stalls the sequential read, which starts after the first 384 KiB.

@@ -45,6 +45,15 @@ final class PdfFixture {
             mappings.append("<%02x> <%04x>\n".formatted(code, (int) glyphs.charAt(index)));
             operators.append("/Span BMC <%02x> Tj EMC\n".formatted(code));
         }
+        return createTextPage(operators.toString(), glyphs.length(), mappings.toString());
+    }
+
+    /** One page with the text {@code operators}, which start in the font {@code /Text} at 10 points. */
+    static byte[] createTextPage(String operators) {
+        return createTextPage(operators, 0, "");
+    }
+
+    private static byte[] createTextPage(String operators, int mappingCount, String mappings) {
         var book = new PdfFixture();
         book.addObject(1, "<< /Type /Catalog /Pages 2 0 R >>");
         book.addObject(2, "<< /Type /Pages /Count 1 /Kids [3 0 R] >>");
@@ -57,7 +66,7 @@ final class PdfFixture {
                 5,
                 "",
                 "begincmap 1 begincodespacerange <00> <ff> endcodespacerange %d beginbfchar %s endbfchar endcmap"
-                        .formatted(glyphs.length(), mappings));
+                        .formatted(mappingCount, mappings));
         return book.finishFile();
     }
 

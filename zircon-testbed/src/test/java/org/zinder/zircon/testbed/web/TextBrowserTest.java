@@ -36,6 +36,55 @@ class TextBrowserTest extends BrowserTestBase {
     }
 
     @Test
+    void conflictingEncodingDeclarationsAreResolved() throws IOException {
+        String template =
+                "<?xml version='1.0'%s?><html><head><meta charset='%s'/></head><body>" + CHINESE + "%d</body></html>";
+        openFile("a.xhtml", template.formatted("", "iso-8859-1", 1).getBytes(UTF_8));
+        waitForValidText(CHINESE + 1);
+        openFile(
+                "a.html",
+                template.formatted(" encoding='iso-8859-1'", "utf-8", 2).getBytes(UTF_8));
+        waitForValidText(CHINESE + 2);
+        openFile(
+                "a.epub",
+                EpubFixture.createBook(
+                        3, template.formatted("", "iso-8859-1", 3).getBytes(UTF_8)));
+        waitForValidText(CHINESE + 3);
+        openFile(
+                "a.epub",
+                EpubFixture.createBook(3, template.formatted("", "gbk", 4).getBytes(GBK)));
+        waitForValidText(CHINESE + 4);
+    }
+
+    @Test
+    void savedPageShowsTheSameTextAsABrowser() throws IOException {
+        String html = """
+                <link rel="preload stylesheet" href="a.css"><link rel="alternate stylesheet" href="alternate.css">
+                <link rel=stylesheet href="data:text/css,.b%7Bdisplay:none%7D"><link rel=stylesheet href="\u00e9.css">
+                <link rel=stylesheet href="data:text/css;base64,LmN7ZGlzcGxheTpub25lfQ==">
+                <link rel=stylesheet href="data:text/css;base64,?">
+                <i class=a>link</i><i class=b>data</i><i class=c>base64</i><i class=d>decomposed</i>
+                <x-post><template shadowrootmode=open><style>p { display: none }</style>
+                <p>one <slot name=first>fallback</slot> <x-y><template shadowrootmode=closed>three <slot></slot></template><slot></slot></x-y></p>
+                </template>four<b slot=first>two</b><b slot=absent>unassigned</b></x-post><template>inert</template>
+                <fieldset><legend>Dose 1</legend>5 mg</fieldset><xmp>12
+                34</xmp>5<form><input name=attributes><input name=getAttribute>6</form>7
+                <x-y hidden>custom</x-y><form style="display:none">form</form><dialog>closed</dialog><img src="\u00e9.svg">
+                """;
+        String link = publishTexts(Map.of(
+                "a.html", html,
+                "a.css", ".a { display: none }",
+                "alternate.css", "p { display: none }",
+                "e\u0301.css", ".d { display: none }",
+                "e\u0301.svg", "<svg xmlns='http://www.w3.org/2000/svg' width='70' height='20'/>"));
+        browser.openLink(link + "/a.html");
+
+        browser.waitForScript(FRAME
+                + ".body.innerText.trim().replace(/\\n+/g, '|') === 'one two three four|Dose 1|5 mg|12|34|5|6|7'");
+        browser.waitForScript(FRAME + ".querySelector('img').naturalWidth === 70");
+    }
+
+    @Test
     void carriageReturnEndsALine() throws IOException {
         openFile("table.csv", "a;b\r1;2\r\n3;4".getBytes(UTF_8));
         browser.waitForText("pre.text", "3;4");

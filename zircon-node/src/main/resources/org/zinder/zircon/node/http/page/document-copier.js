@@ -6,7 +6,8 @@
 import { createDocumentNotice, DocumentResources } from "./document-resources.js";
 import { findArea } from "./image-map.js";
 import {
-  findBasePath, findEmbeddedReference, isEmbeddedImage, parseZirconUrl, replaceStyleUrls, resolveReference,
+  decodeStyleSheetUrl, findBasePath, findEmbeddedReference, isEmbeddedImage, parseZirconUrl, replaceStyleUrls,
+  resolveReference, STYLE_SHEET_LINK_SELECTOR,
 } from "./references.js";
 
 const MATHML_NAMESPACE = "http://www.w3.org/1998/Math/MathML";
@@ -15,11 +16,18 @@ const createSet = (names) => new Set(names.split(/\s+/));
 const HTML_ELEMENTS = createSet(`a abbr address article aside b bdi bdo big blockquote br caption center cite code col
   colgroup dd del details dfn div dl dt em figcaption figure font footer h1 h2 h3 h4 h5 h6 header hr i ins kbd li
   main mark nav ol p pre q rp rt ruby s samp section small span strike strong sub summary sup table tbody td tfoot
-  th thead time tr tt u ul var wbr`);
+  th thead time tr tt u ul var wbr dialog fieldset legend`);
+/** frame.html styles `zircon-block` and `zircon-inline`, which have no behavior and match no type selector of a document. */
+const REPLACEMENTS_BY_TAG = new Map([
+  ...["listing", "plaintext", "xmp"].map((tag) => [tag, "pre"]),
+  ...["dir", "form", "hgroup", "menu", "search"].map((tag) => [tag, "zircon-block"]),
+]);
+const TABLE_CONTAINERS = createSet("table tbody tfoot thead tr");
+const STRUCTURE_ELEMENTS = createSet("body frameset head html");
 const MATHML_ELEMENTS = createSet(`maction math menclose merror mfrac mi mmultiscripts mn mo mover mpadded mphantom
   mprescripts mroot mrow ms mspace msqrt mstyle msub msubsup msup mtable mtd mtext mtr munder munderover none
   semantics`);
-/** Dropped with their content. Any other unknown element is replaced by its children. */
+/** Dropped with their content. Any other unknown element keeps its children. */
 const DROPPED_ELEMENTS = createSet(`annotation annotation-xml iframe noembed noframes script select template textarea
   title`);
 const ATTRIBUTES = createSet(`align alt bgcolor border cellpadding cellspacing class color colspan dir height hidden id
@@ -93,14 +101,25 @@ export class DocumentCopier {
     if (tag === "html") this.#copyAttributes(source, this.#target.documentElement);
     if (tag === "body") this.#copyAttributes(source, this.#target.body);
     if (tag === "link") return this.#copyStyleSheetLink(source, parent);
-    if (tag === "style") return this.#copyStyleSheet(source, parent);
+    if (tag === "style") return this.#copyStyleSheet(source, source.textContent, parent);
     if (tag === "svg") return this.#copyDrawing(source, parent);
     if (tag === "mfenced") return yield* this.#copyFencedExpression(source, parent);
-    if (!HTML_ELEMENTS.has(tag) && !MATHML_ELEMENTS.has(tag)) return yield* this.#copyChildren(source, parent);
+    if (!HTML_ELEMENTS.has(tag) && !MATHML_ELEMENTS.has(tag)) return yield* this.#copyUnknownElement(source, tag, parent);
     const copy = this.#appendElement(tag, parent);
     this.#copyAttributes(source, copy);
     if (tag === "a" && source.hasAttribute("href")) this.#copyHyperlink(source.getAttribute("href"), copy);
     yield* this.#copyChildren(source, copy);
+  }
+
+  /** An element that starts a line, or whose attributes may hide it, is replaced by an inert one. */
+  *#copyUnknownElement(source, tag, parent) {
+    const needsReplacement = REPLACEMENTS_BY_TAG.has(tag) || (!STRUCTURE_ELEMENTS.has(tag) && !NOTICES_BY_TAG.has(tag)
+      && parent.namespaceURI !== MATHML_NAMESPACE && source.matches(":is([class], [hidden], [id], [style]):not(:empty)"));
+    // Old pages put a form between the rows or cells of a table, where its replacement would become a cell.
+    if (!needsReplacement || TABLE_CONTAINERS.has(parent.localName)) return yield* this.#copyChildren(source, parent);
+    const replacement = this.#appendElement(REPLACEMENTS_BY_TAG.get(tag) ?? "zircon-inline", parent);
+    this.#copyAttributes(source, replacement);
+    yield* this.#copyChildren(source, replacement);
   }
 
   #appendElement(tag, parent) {
@@ -109,17 +128,20 @@ export class DocumentCopier {
   }
 
   #copyStyleSheetLink(source, parent) {
-    const url = this.#resources.findUrl(source.getAttribute("href") ?? "");
-    if (url === null || source.getAttribute("rel")?.toLowerCase() !== "stylesheet") return;
+    if (!source.matches(STYLE_SHEET_LINK_SELECTOR)) return;
+    const text = decodeStyleSheetUrl(source.getAttribute("href"));
+    if (text !== null) return this.#copyStyleSheet(source, text, parent);
+    const url = this.#resources.findUrl(source.getAttribute("href"));
+    if (url === null) return;
     const link = this.#appendElement("link", parent);
     this.#copyAttributes(source, link);
     this.#resources.watchStyleSheet(Object.assign(link, { rel: "stylesheet", href: url }));
   }
 
-  #copyStyleSheet(source, parent) {
+  #copyStyleSheet(source, text, parent) {
     const style = this.#appendElement("style", parent);
     this.#copyAttributes(source, style);
-    style.textContent = this.#resolveStyleUrls(source.textContent);
+    style.textContent = this.#resolveStyleUrls(text);
   }
 
   /** SVG in an img element runs no script, loads nothing and has no working links. */
@@ -194,15 +216,16 @@ export class DocumentCopier {
   }
 
   #copyAttributes(source, target) {
-    for (const { localName: name, value } of source.attributes) {
+    const attributes = readProperty(Element, source, "attributes");
+    for (const { localName: name, value } of attributes) {
       // A named image would shadow the frame document's property of that name.
       if (!ATTRIBUTES.has(name) && !(name === "name" && target.localName === "a")) continue;
       target.setAttribute(name, name === "style" ? this.#resolveStyleUrls(value) : value);
     }
     // Text whose color is copied may be unreadable without these two.
-    const linkColor = source.getAttribute("link") ?? "";
+    const linkColor = attributes.getNamedItem("link")?.value ?? "";
     if (/^#?\w+$/.test(linkColor)) target.style.setProperty("--zircon-link-color", linkColor);
-    const reference = source.getAttribute("background");
+    const reference = attributes.getNamedItem("background")?.value;
     const url = reference && (reference.startsWith("data:image/") ? reference : this.#resources.findUrl(reference));
     if (url) target.style.backgroundImage ||= `url("${CSS.escape(url)}")`;
   }

@@ -84,9 +84,9 @@ export class DocumentResources {
   watchStyleSheet(link) {
     link.addEventListener("error", async () => {
       this.#setNotice(link, "This style sheet has not arrived yet.");
-      const isAvailable = await this.#loader.loadBlob(link.getAttribute("href")).then(() => true, () => false);
+      const resource = await this.#loadResource(link.getAttribute("href")).catch(() => null);
       this.#setNotice(link, undefined);
-      if (isAvailable) link.replaceWith(link.cloneNode());
+      if (resource !== null) link.replaceWith(Object.assign(link.cloneNode(), { href: resource.url }));
     }, { once: true });
   }
 
@@ -101,7 +101,21 @@ export class DocumentResources {
   }
 
   async #loadDataUrl(url) {
-    return encodeDataUrl(await this.#loader.loadBlob(url), url);
+    return encodeDataUrl((await this.#loadResource(url)).blob, url);
+  }
+
+  /** Returns {url, blob}. A file name can have another Unicode normalization form than its reference, as on macOS. */
+  async #loadResource(exactUrl) {
+    const path = decodeURIComponent(exactUrl.slice(this.#collectionUrl.length));
+    const paths = [...new Set([path, path.normalize("NFD"), path.normalize("NFC")])];
+    for (;;) {
+      const url = this.#collectionUrl + encodePath(paths.shift());
+      try {
+        return { url, blob: await this.#loader.loadBlob(url) };
+      } catch (error) {
+        if (error.status !== 404 || paths.length === 0) throw error;
+      }
+    }
   }
 
   #showDataUrl(image, url) {

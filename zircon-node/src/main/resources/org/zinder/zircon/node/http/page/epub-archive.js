@@ -4,6 +4,7 @@ import { formatBytes } from "./dom.js";
 import { findDeclaredEncoding } from "./markup-parser.js";
 import {
   encodePath, findBasePath, findEmbeddedReference, isEmbeddedImage, replaceStyleUrls, resolveReference,
+  STYLE_SHEET_LINK_SELECTOR,
 } from "./references.js";
 import { encodeDataUrl } from "./resource-loader.js";
 import { listFileReferences } from "./svg-drawing.js";
@@ -46,7 +47,7 @@ export class EpubArchive {
 
   async readText(path) {
     const bytes = new Uint8Array(await (await this.#readBlob(path)).arrayBuffer());
-    return new TextDecoder(selectEncoding(bytes, findDeclaredEncoding(bytes))).decode(bytes);
+    return new TextDecoder(selectEncoding(bytes, findDeclaredEncoding(bytes, true))).decode(bytes);
   }
 
   /** Replaces the references of the inert document `source` to images, style sheets and fonts by their content. */
@@ -66,7 +67,7 @@ export class EpubArchive {
     for (const element of selectAll("[style*='url(' i]:not(form)")) {
       element.setAttribute("style", await this.#embedStyleUrls(element.getAttribute("style"), path));
     }
-    for (const element of selectAll("style, link[rel=stylesheet i][href]")) {
+    for (const element of selectAll(`style, ${STYLE_SHEET_LINK_SELECTOR}:not([href^="data:" i])`)) {
       const media = element.getAttribute("media") ?? "";
       const sheets = element.localName === "style"
         ? await this.#expandImports({ text: element.textContent, media }, path, new Set())

@@ -37,7 +37,7 @@ export async function showHtml(viewer, file, context) {
     return frame.showDocument(source, { path: file.path, collectionUrl: collection?.url, followLink }, signal);
   };
   const changeZoom = (step) => frame.changeZoom(step);
-  state.encoding ??= selectEncoding(bytes, findDeclaredEncoding(bytes));
+  state.encoding ??= selectEncoding(bytes, findDeclaredEncoding(bytes, file.mediaType.includes("xhtml")));
   const menu = new EncodingMenu(state.encoding, (encoding) => showDocument(encoding).catch(reportError));
   viewer.prepend(createToolbar(createGroup(...createZoomButtons(changeZoom)), menu.element), menu.notice);
   bindReadingKeys(viewer, frame.scroller, { changeZoom }, signal);

@@ -1,19 +1,39 @@
 // Parses HTML and XML into inert documents, which load and run nothing.
 
+import { flattenShadowRoots } from "./shadow-roots.js";
+
 const LOWER_CASE_NAMESPACES = new Set([null, "http://www.w3.org/1999/xhtml", "http://www.w3.org/1998/Math/MathML"]);
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const NAME_WITH_UPPER_CASE = /^(?=.*[A-Z])[A-Za-z][A-Za-z\d-]*$/;
 const DECLARATION_BYTES = 4096;
-const ENCODING_DECLARATION = /(?:^<\?xml\s[^>]*encoding|<meta\s[^>]*charset)\s*=\s*["']?\s*([\w:.-]+)/i;
+const XML_ENCODING_DECLARATION = /^<\?xml\s[^>]*encoding\s*=\s*["']?\s*([\w:.-]+)/i;
+const META_ENCODING_DECLARATION = /<meta\s[^>]*charset\s*=\s*["']?\s*([\w:.-]+)/i;
 /** HTML ignores the slash in `<title/>`, and would take the rest of the file as the element's text. */
 const SELF_CLOSED_RAW_TEXT_ELEMENT = /<(title|script|style|textarea|iframe)(\s[^<>]*)?\/>/gi;
 const SELF_CLOSED_ELEMENT = /<([\w:-]+)(\s[^<>]*)?\/>/g;
 const VOID_ELEMENT_NAME = /^(area|base|br|col|embed|hr|img|input|link|meta|param|source|track|wbr)$/i;
 const RAW_TEXT_OR_CDATA = /<(script|style)[\s>].*?(?:<\/\1|$)|<!\[CDATA\[(.*?)(?:\]\]>|$)/gis;
 
-export function findDeclaredEncoding(bytes) {
-  const prefix = new TextDecoder("ascii").decode(bytes.subarray(0, DECLARATION_BYTES));
-  return ENCODING_DECLARATION.exec(prefix.replace(/<!--.*?-->/gs, ""))?.[1];
+/**
+ * Converters leave stale declarations. UTF-8 applies if `bytes` are valid in it, and either declaration or the default
+ * of XML names it. Otherwise XML prefers its own declaration, and HTML the `meta` element.
+ */
+export function findDeclaredEncoding(bytes, isXml) {
+  const prefix = new TextDecoder("ascii").decode(bytes.subarray(0, DECLARATION_BYTES)).replace(/<!--.*?-->/gs, "");
+  const xmlLabel = XML_ENCODING_DECLARATION.exec(prefix)?.[1];
+  const metaLabel = META_ENCODING_DECLARATION.exec(prefix)?.[1];
+  const declaresUtf8 = (isXml && xmlLabel === undefined) || [xmlLabel, metaLabel].some((label) => /^utf-?8$/i.test(label));
+  if (declaresUtf8 && isUtf8Text(bytes)) return "utf-8";
+  return isXml ? xmlLabel ?? metaLabel : metaLabel ?? xmlLabel;
+}
+
+/** `bytes` may end inside a character. ISO-2022-JP is valid UTF-8 too, but has escape characters. */
+function isUtf8Text(bytes) {
+  try {
+    return !new TextDecoder("utf-8", { fatal: true }).decode(bytes, { stream: true }).includes("\x1b");
+  } catch {
+    return false;
+  }
 }
 
 export function parseXml(text) {
@@ -25,7 +45,7 @@ export function parseMarkup(text, isXhtml) {
   const xml = isXhtml ? parseXml(text) : null;
   if (xml !== null && Document.prototype.querySelector.call(xml, "parsererror") === null) return normalizeHtmlNames(xml);
   const html = text.replace(SELF_CLOSED_RAW_TEXT_ELEMENT, "<$1$2></$1>");
-  return new DOMParser().parseFromString(isXhtml ? convertXmlSyntax(html) : html, "text/html");
+  return flattenShadowRoots(new DOMParser().parseFromString(isXhtml ? convertXmlSyntax(html) : html, "text/html"));
 }
 
 /** Gives the names of HTML, MathML and SVG elements and their attributes the case that the HTML parser would. */

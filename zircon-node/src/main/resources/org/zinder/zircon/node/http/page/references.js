@@ -3,6 +3,8 @@
 const IMAGE_EXTENSION = /\.(avif|bmp|gif|jpe?g|png|svg|webp)([?#]|$)/i;
 const STYLE_URL = /url\(\s*(?:"([^"\n]*)"|'([^'\n]*)'|([^"'()\s]+))\s*\)|(@import\s*)(?:"([^"\n]*)"|'([^'\n]*)')/gi;
 
+export const STYLE_SHEET_LINK_SELECTOR = "link[href][rel~=stylesheet i]:not([rel~=alternate i])";
+
 export function encodePath(path) {
   return path.split("/").map(encodeURIComponent).join("/");
 }
@@ -53,6 +55,19 @@ export function findEmbeddedReference(element) {
 export function isEmbeddedImage(element) {
   const reference = findEmbeddedReference(element);
   return /^image\//.test(element.getAttribute("type")) || reference.startsWith("data:image/") || hasImageExtension(reference);
+}
+
+/** Returns the text of a `data:text/css` URL, and null for any other `reference` or for invalid Base64. */
+export function decodeStyleSheetUrl(reference) {
+  const [, parameters = "", data] = /^data:text\/css(;[^,]*)?,(.*)/is.exec(reference) ?? [];
+  if (data === undefined) return null;
+  const text = decodeComponent(data);
+  if (!/;\s*base64$/i.test(parameters)) return text;
+  try {
+    return new TextDecoder().decode(Uint8Array.from(atob(text), (character) => character.charCodeAt(0)));
+  } catch {
+    return null;
+  }
 }
 
 /** Replaces each URL in the CSS `text` by `mapReference(reference)`, unless that is null. */

@@ -58,20 +58,19 @@ function findPhrase(parts, query) {
   const phrase = indexText([{ text: query }]).text.trim();
   if (phrase === "") return [];
   const { text, positions } = indexText(parts);
-  const matches = [];
-  for (let index = text.indexOf(phrase); index >= 0; index = text.indexOf(phrase, index + phrase.length)) {
-    matches.push([positions[index], positions[index + phrase.length - 1]]);
-  }
-  return matches;
+  // A hyphen between letters is optional, because the text of a PDF loses it at the end of a line.
+  const pattern = phrase.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&").replace(/(?<=\p{L})-(?=\p{L})/gu, "-?");
+  return Array.from(text.matchAll(new RegExp(pattern, "g")),
+    ({ 0: { length }, index }) => [positions[index], positions[index + length - 1]]);
 }
 
 /** Yields {text, node} for the document's own text, and a space for each element that separates words. */
 export function* listTextParts(body) {
   const walker = body.ownerDocument.createTreeWalker(body, NodeFilter.SHOW_TEXT | NodeFilter.SHOW_ELEMENT);
   for (let node = walker.nextNode(); node !== null; node = walker.nextNode()) {
-    if (/^(br|p|div|li|td|h\d)$/.test(node.localName)) yield { text: " ", node };
+    if (/^(br|p|div|li|td|h\d|pre|legend|zircon-block)$/.test(node.localName)) yield { text: " ", node };
     if (node.nodeType !== Node.TEXT_NODE) continue;
-    if (!node.parentElement.closest("style, [hidden], .zircon-section-end, .zircon-notice")) yield { text: node.data, node };
+    if (!node.parentElement.closest("style, [hidden], dialog:not([open]), .zircon-section-end, .zircon-notice")) yield { text: node.data, node };
   }
 }
 

@@ -17,7 +17,7 @@ export async function showText(viewer, file, { state, cache, reportError, signal
     ranges.push(await readRange(file, offset, Math.min(offset + RANGE_BYTES, file.sizeBytes), signal));
   };
   if (ranges.length === 0) await loadNextRange();
-  state.encoding ??= selectEncoding(ranges[0], file.mediaType.endsWith("xml") ? findDeclaredEncoding(ranges[0]) : "");
+  state.encoding ??= selectEncoding(ranges[0], file.mediaType.endsWith("xml") ? findDeclaredEncoding(ranges[0], true) : "");
 
   const text = createElement("pre", { className: "text" });
   const menu = new EncodingMenu(state.encoding, decodeAllRanges);
