@@ -43,10 +43,11 @@ and new nodes are not `ready`.
 
 **Cause.** A backup that replaced an intact `state.json` left no sign of the later saves.
 
-**Fix.** Each save has a number, which the node then copies to `state.watermark`. A start with a lower number discards the custody. A file without a
-number is accepted, since an earlier build may have saved it last.
+**Fix.** Each save has a number, which the node then copies to `state.watermark`. A start with a lower number discards the custody. So does a file without a
+number, which may be a backup from before the upgrade.
 
 **Cost.** One write without fsync for each save. A backup of a running node that reads the watermark after a further save restores no custody.
+A node that has run an earlier build in between loses its custody too.
 
 **Test.** `LostChunkStoreTest.backupThatReplacesAnIntactStateGivesNoCustody`.
 

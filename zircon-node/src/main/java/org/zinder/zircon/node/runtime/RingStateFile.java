@@ -44,8 +44,7 @@ final class RingStateFile implements FileStateStore.StateWriter {
         }
         long loadedNumber = isPresent ? FileStateStore.decodeSaveNumber(contents) : 0;
         this.saveNumber = Math.max(loadedNumber, StateWatermark.readSaveNumber(layout.getStateWatermarkFile()));
-        // An earlier build saves no number, and its state may be the latest.
-        this.isEarlierCopy = loadedNumber > 0 && loadedNumber < saveNumber;
+        this.isEarlierCopy = isPresent && loadedNumber < saveNumber;
     }
 
     @Nullable

@@ -238,6 +238,15 @@ class LostChunkStoreTest {
         assertThat(loadEvidenceAtStart()).as("custody gained after the restore").isEqualTo(EVIDENCE);
     }
 
+    @Test
+    void backupFromBeforeTheUpgradeGivesNoCustody() throws IOException {
+        SavedState state = FileStateStore.readState(layout.getStateFile());
+        UnwritableStateTest.openStateFile(layout).writeState(state);
+        Files.write(layout.getStateFile(), FileStateStore.encodeState(state));
+
+        assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
+    }
+
     /** The renames have the effect of an unmount and a mount. */
     @Test
     void saveReportsWhetherTheDiskAcceptedIt(@TempDir Path disk) throws IOException {
@@ -280,9 +289,8 @@ class LostChunkStoreTest {
 
     private void saveCustody() throws IOException {
         SavedState state = FileStateStore.readState(layout.getStateFile());
-        FileStateStore.writeState(
-                layout.getStateFile(),
-                new SavedState(
+        UnwritableStateTest.openStateFile(layout)
+                .writeState(new SavedState(
                         state.color(), null, List.of(), List.of(), SizeHistory.UNKNOWN, null, null, false, EVIDENCE));
     }
 

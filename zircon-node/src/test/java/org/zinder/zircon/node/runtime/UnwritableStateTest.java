@@ -102,10 +102,11 @@ class UnwritableStateTest {
         DataDirectory layout = new DataDirectory(directory);
         openStateFile(layout).writeState(createState(1));
         new StateReserve(layout.getStateReserveFile())
-                .writeContents(Files.readAllBytes(layout.getStateFile()), FileStateStore.encodeState(createState(2)));
+                .writeContents(
+                        Files.readAllBytes(layout.getStateFile()), FileStateStore.encodeState(createState(2), 2));
         assertThat(openStateFile(layout).isStale()).isFalse();
 
-        FileStateStore.writeState(layout.getStateFile(), createState(3));
+        Files.write(layout.getStateFile(), FileStateStore.encodeState(createState(3), 3));
 
         assertThat(openStateFile(layout).isStale()).isTrue();
         openStateFile(layout).writeState(createState(4));
