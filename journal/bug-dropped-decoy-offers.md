@@ -14,6 +14,7 @@ Poisson arrivals has Poisson departures, like the real downloads, unless it over
 | `--nodes 1000 --trials 2000` | Precision at 10% / 50% recall, before | After |
 |---|---|---|
 | `reference`, seed 1 | 70.8 / 66.6 | 65.6 / 61.7 |
+| `reference`, seeds 1, 1001, 2001 and 3001 pooled | | 65.4 / 62.4 |
 | `mixed`, seed 1 | 67.8 at 10% | 62.3 / 62.0 |
 
 **Test.** `DecoyTest.offersThatArriveWhileADecoyIsPendingAreImitatedToo`.
