@@ -29,6 +29,10 @@ unlike a crashed node, the running one kept its vote and its rank in the replica
 - While the others do acknowledge inserts, such a node advertises a radius of 0 if it cannot write chunks either. The views that its neighbors save
   then have the actual holders, and veto its outdated custody.
 
+An independent test of these rules then stated the true node count. That replaced the rosters in memory but not on the failed disks, and all 24
+later chunks got 404 after a crash. A count now waits until those nodes can save, or are stopped. For stopped nodes, it is the operator's
+statement that they are gone for good.
+
 **Failed attempts.** With the first rule alone, the simulation of 48 nodes gave 115 answers of not-found in 120 fetches. So it did with a radius of 0 that
 began only at a failed write after a failed save.
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Link;
 import org.zinder.zircon.core.link.Dialer;
@@ -201,7 +202,7 @@ final class Quorum {
      * side of a partition, so the announcement travels only in notices. A single established peer may have changed sides.
      */
     private void startEpochIfAnnounced() {
-        if (statedEpoch <= epoch) {
+        if (statedEpoch <= epoch || hasPeersWithUnsavedQuorum()) {
             return;
         }
         List<RosterPhase> peerPhases = peers.getPeers().stream()
@@ -236,15 +237,27 @@ final class Quorum {
         return phase == RosterPhase.ESTABLISHED || isForwarded ? epoch : 0;
     }
 
+    /** Such peers would keep their quorum after a restart, without knowing of the new epoch's inserts. */
+    private boolean hasPeersWithUnsavedQuorum() {
+        return hasTwoNotices(received -> received.isStateUnsaved()
+                && received.level() == QuorumNotice.QUORUM_LEVEL
+                && received.sponsorDistance() == QuorumNotice.NO_SPONSOR_DISTANCE);
+    }
+
+    private boolean hasTwoNotices(Predicate<QuorumNotice> filter) {
+        return peers.getPeers().stream()
+                        .map(Peer::getQuorumNotice)
+                        .filter(Objects::nonNull)
+                        .filter(filter)
+                        .count()
+                >= SPONSOR_COUNT;
+    }
+
     private void updateFoundedEpoch() {
         if (foundedEpoch < statedEpoch
-                && peers.getPeers().stream()
-                                .filter(peer -> peer.getQuorumNotice() instanceof QuorumNotice received
-                                        && received.epoch() >= statedEpoch
-                                        && (received.phase() == RosterPhase.ESTABLISHED
-                                                || (received.phase() == RosterPhase.FOUNDING && received.level() > 0)))
-                                .count()
-                        >= SPONSOR_COUNT) {
+                && hasTwoNotices(received -> received.epoch() >= statedEpoch
+                        && (received.phase() == RosterPhase.ESTABLISHED
+                                || (received.phase() == RosterPhase.FOUNDING && received.level() > 0)))) {
             foundedEpoch = statedEpoch;
         }
     }

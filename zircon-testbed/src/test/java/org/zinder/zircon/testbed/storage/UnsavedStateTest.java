@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.StateStore.SavedState;
+import org.zinder.zircon.core.membership.Bulletin;
 import org.zinder.zircon.core.message.FetchResult;
 import org.zinder.zircon.core.model.Chunk;
 import org.zinder.zircon.core.model.Role;
@@ -61,6 +62,25 @@ class UnsavedStateTest {
     @ExpectedToFail(value = "the outage precedes the neighbors' saves", withExceptions = AssertionError.class)
     void replicasThatCouldNotSaveDoNotDenyAChunkThatTheyRefusedRightBeforeTheOutage() {
         assertRefusingReplicasCauseNoDenial(7, 0);
+    }
+
+    @Test
+    void statedNodeCountTakesEffectOnlyAfterTheMajorityCanSaveAgain() {
+        try (Archive archive = createArchive(16)) {
+            List<SimulatedNode> failingNodes = archive.drawNodes(12);
+            failingNodes.forEach(node -> node.setFailingWrites(true));
+            List<SimulatedNode> added = archive.network.addNodes(12, Role.PUBLISHER);
+            archive.network.runFor(SETTLE_TIME);
+
+            DenialEvidenceTest.offerBulletin(
+                    archive, Bulletin.INITIAL.createSuccessor().withNodeCount(28));
+            archive.network.runFor(SETTLE_TIME);
+            assertThat(added.subList(0, 3)).noneMatch(archive::insertChunk);
+
+            failingNodes.forEach(node -> node.setFailingWrites(false));
+            archive.network.runFor(SETTLE_TIME);
+            assertOrdinaryWorkSucceeds(archive);
+        }
     }
 
     @Test
