@@ -20,10 +20,14 @@ public final class OverloadThrottle {
     /** Below this factor the recovery is over, and no step waits. */
     private static final double MIN_DELAY_FACTOR = 0.1;
 
+    /** A node cannot sync without its neighbors, so the delay of their dials stops growing at this lag. */
+    private static final Duration MAX_NEIGHBOR_DIAL_LAG = Duration.ofMillis(100);
+
     private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(2);
 
     private final Host host;
     private final double lagWeight;
+    private final long maxLagNanos;
     private double delayFactor;
     private long updatedAtNanos;
     private boolean waiting;
@@ -31,18 +35,21 @@ public final class OverloadThrottle {
     private double jitter;
 
     public OverloadThrottle(Host host) {
-        this(host, 1);
+        this(host, 1, Long.MAX_VALUE);
     }
 
-    private OverloadThrottle(Host host, double lagWeight) {
+    private OverloadThrottle(Host host, double lagWeight, long maxLagNanos) {
         this.host = host;
         this.lagWeight = lagWeight;
+        this.maxLagNanos = maxLagNanos;
     }
 
     /** For dials that many nodes need at once, as after a merge. They yield at the same lag as inbound handshakes. */
     public static OverloadThrottle createForNeighborDials(Host host) {
         return new OverloadThrottle(
-                host, (double) Transport.OVERLOAD_LAG.toNanos() / HandshakeLimiter.MIN_LAG.toNanos());
+                host,
+                (double) Transport.OVERLOAD_LAG.toNanos() / HandshakeLimiter.MIN_LAG.toNanos(),
+                MAX_NEIGHBOR_DIAL_LAG.toNanos());
     }
 
     /** Returns false, and sets {@code retryAlarm}, until the step has waited for its scaled {@code nominalDelay}. */
@@ -71,7 +78,8 @@ public final class OverloadThrottle {
     }
 
     private void updateDelayFactor(long nowNanos) {
-        double excessLagNanos = lagWeight * host.transport().getLagNanos() - Transport.OVERLOAD_LAG.toNanos();
+        double excessLagNanos =
+                lagWeight * Math.min(maxLagNanos, host.transport().getLagNanos()) - Transport.OVERLOAD_LAG.toNanos();
         double halfLifeCount = (double) (nowNanos - updatedAtNanos) / RECOVERY_HALF_LIFE.toNanos();
         delayFactor = Math.max(
                 excessLagNanos / NOMINAL_LAG.minus(Transport.OVERLOAD_LAG).toNanos(),

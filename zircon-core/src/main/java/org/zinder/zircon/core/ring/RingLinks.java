@@ -1,15 +1,14 @@
 package org.zinder.zircon.core.ring;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -71,7 +70,7 @@ final class RingLinks {
     private final Alarm dialAlarm;
 
     /** The dials of {@link #dialedContacts} that have not started. The dial budgets of the neighbors limit them. */
-    private final Deque<Runnable> queuedDials = new ArrayDeque<>(0);
+    private final SequencedMap<NodeId, Runnable> queuedDials = new LinkedHashMap<>(0);
 
     private final Map<NodeId, Contact> dialedContacts = new LinkedHashMap<>(4);
     private final Map<Peer, TokenBucket> dialBudgetByNeighbor = new HashMap<>(4);
@@ -128,6 +127,9 @@ final class RingLinks {
     void onPeerChanged(Peer peer) {
         if (peer.isClosed()) {
             dialBudgetByNeighbor.remove(peer);
+        } else if (peer.isOnRing() && queuedDials.remove(peer.getMember().id()) instanceof Runnable dial) {
+            // The dial finds the existing link, so it needs no handshake and bypasses the throttle.
+            dial.run();
         }
         boolean neighbor = neighbors.contains(peer);
         if (neighbor && !peer.isOnRing()) {
@@ -228,7 +230,7 @@ final class RingLinks {
             return;
         }
         dialedContacts.put(contact.id(), contact);
-        queuedDials.addLast(() -> connectNeighbor(contact, dialBudget));
+        queuedDials.putLast(contact.id(), () -> connectNeighbor(contact, dialBudget));
         startQueuedDials();
     }
 
@@ -237,7 +239,7 @@ final class RingLinks {
         boolean throttled = host.scheduler().getNanoTime() - joinedAtNanos > JOIN_DURATION.toNanos()
                 && neighbors.size() >= MIN_NEIGHBORS_FOR_THROTTLING;
         while (!queuedDials.isEmpty() && (!throttled || throttle.tryAcquire(OVERLOADED_DIAL_DELAY, dialAlarm))) {
-            queuedDials.removeFirst().run();
+            queuedDials.pollFirstEntry().getValue().run();
         }
     }
 

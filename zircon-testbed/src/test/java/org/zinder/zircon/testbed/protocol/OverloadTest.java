@@ -103,6 +103,28 @@ class OverloadTest {
         }
     }
 
+    @Test
+    void overloadedNodesSyncAfterRepeatedPartitions() {
+        try (SimulatedNetwork network = new SimulatedNetwork(6, NetworkProfile.REFERENCE)) {
+            AtomicBoolean overloaded = new AtomicBoolean();
+            network.setHostWrapper((_, host) -> wrapHost(host, overloaded));
+            List<SimulatedNode> nodes = network.addNodes(34, Role.VOLUNTEER);
+            network.runUntilReady(Networks.JOIN_TIMEOUT);
+            network.runFor(Duration.ofMinutes(1));
+
+            overloaded.set(true);
+            for (int count = 0; count < 3; count++) {
+                network.partition(nodes.subList(23, 34), PartitionDirection.BOTH);
+                network.runFor(Duration.ofSeconds(12));
+                network.heal();
+                network.runFor(Duration.ofSeconds(5));
+            }
+            network.runFor(Duration.ofMinutes(2));
+
+            assertThat(nodes).allMatch(node -> getStatus(node).storage().synced());
+        }
+    }
+
     /** With fixed timeouts and rebuilding at full speed, 60% of these fetches fail. */
     @Test
     void saturatedSurvivorsOfALostFifthKeepServingChunksAndRebuild() {
