@@ -47,6 +47,10 @@ final class LivenessMonitor {
         return eventLoopLagNanos;
     }
 
+    boolean isRebuilding(long nowNanos) {
+        return rebuildingLag.isRebuilding(nowNanos);
+    }
+
     long getRebuildingLagNanos(long nowNanos) {
         return rebuildingLag.getLagNanos(nowNanos);
     }

@@ -79,7 +79,9 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 limit.orElse(UplinkEstimator.DEFAULT_BYTES_PER_SECOND),
                 limit.isPresent());
         CodecPair codecs = new CodecPair(socket);
-        RedundancyEncoder redundancy = new RedundancyEncoder(connections, pacer, codecs, this::getBacklogBytes);
+        LivenessMonitor monitor = new LivenessMonitor(connections, System.nanoTime(), System.currentTimeMillis());
+        RedundancyEncoder redundancy = new RedundancyEncoder(
+                connections, pacer, codecs, this::getBacklogBytes, () -> monitor.isRebuilding(System.nanoTime()));
         UplinkEstimator estimator = new UplinkEstimator(pacer, limit);
         MemberTrustManager trustManager = new MemberTrustManager(credentials);
 
@@ -89,7 +91,7 @@ public final class QuicTransport implements Transport, AutoCloseable {
                 new UplinkDriver(eventLoop, pacer, redundancy, codecs, estimator::getBytesPerSecond),
                 trustManager,
                 estimator,
-                new LivenessMonitor(connections, System.nanoTime(), System.currentTimeMillis()),
+                monitor,
                 new ReadModerator(socket),
                 new FailureLog());
         this.router = new DatagramRouter(linkContext, codecs, admission, meter);

@@ -35,6 +35,11 @@ final class RebuildingLag {
         }
     }
 
+    /** Whether a link timeout has recently confirmed a mass failure. */
+    boolean isRebuilding(long nowNanos) {
+        return endNanos - nowNanos > 0;
+    }
+
     long getLagNanos(long nowNanos) {
         return hasSilentMembers
                 ? MAX_LAG_NANOS
