@@ -16,6 +16,7 @@ established now stops naming the epoch once two of its peers work in it. That in
 
 An independent test of the operator's tools found that the size test still took the count from any bulletin. One invite with a count that was too high,
 and never announced, cut off all nodes. The size history now restarts together with the roster. A node without a ring position follows its peers.
+That first left a returning node cut off if an unannounced count had replaced the announced one. It now takes the missed count from two peers.
 
 **Cost.** A network whose first invites hold a bulletin starts only with an announcement. A count must be stated again if a later bulletin was announced in its place. If all nodes restart while they are still too few to found, the count must be announced again.
 

@@ -2,6 +2,7 @@ package org.zinder.zircon.core.ring;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.zinder.zircon.core.host.Host;
 import org.zinder.zircon.core.host.Scheduler;
@@ -105,6 +106,15 @@ final class NetworkSize {
             // Without a ring position there is no roster whose epoch would show the announcement.
             expectedSize.startEpoch(statedSize);
         }
+        // The bulletin has only the latest count, so two peers supply an earlier one that this node has missed.
+        histories.stream()
+                .filter(history -> history.epoch() < statedSize.epoch())
+                .sorted(Comparator.comparingInt(SizeHistory::epoch)
+                        .thenComparingInt(SizeHistory::peak)
+                        .reversed())
+                .skip(1)
+                .findFirst()
+                .ifPresent(expectedSize::startEpoch);
         SizeEstimate combined = SizeEstimate.combineSamples(samples);
         estimate = combined.size();
         long nowNanos = scheduler.getNanoTime();

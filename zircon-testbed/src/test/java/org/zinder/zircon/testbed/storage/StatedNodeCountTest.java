@@ -137,6 +137,28 @@ class StatedNodeCountTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"READER", "PUBLISHER"})
+    void returningNodeAppliesAnAnnouncedNodeCountThatAnUnannouncedOneReplaced(Role role) {
+        try (Archive archive = createArchive(56)) {
+            SimulatedNetwork network = archive.network;
+            SimulatedNode returning = network.addNode(role);
+            network.runFor(SETTLE_TIME);
+            network.getNodes().subList(16, 57).forEach(SimulatedNode::stop);
+            network.runFor(SETTLE_TIME);
+            Bulletin announced = Bulletin.INITIAL.createSuccessor().withNodeCount(16);
+            DenialEvidenceTest.offerBulletin(archive, announced);
+            network.runFor(SETTLE_TIME);
+            DenialEvidenceTest.offerBulletin(
+                    archive, announced.createSuccessor().withNodeCount(17).createSuccessor());
+
+            returning.start();
+            network.runFor(SETTLE_TIME);
+
+            assertThat(returning.getProtocolNode().getStatus().networkIntact()).isTrue();
+        }
+    }
+
     @Test
     void establishedNodesThatChangeSidesDoNotCarryTheAnnouncement() {
         assertSideChangeFoundsNoSecondNetwork(network -> {
