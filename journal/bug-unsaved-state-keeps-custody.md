@@ -48,7 +48,8 @@ and new nodes are not `ready`.
 **Cause.** A backup that replaced an intact `state.json` left no sign of the later saves.
 
 **Fix.** Each save has a number, which the node then copies to `state.watermark`. A start with a lower number discards the custody. So does a file without a
-number, which may be a backup from before the upgrade.
+number, which may be a backup from before the upgrade. An independent test showed that 12 nodes with such backups founded again, and denied newer chunks.
+A founder whose custody is discarded therefore joins like a new node.
 
 **Cost.** One write without fsync for each save. A backup of a running node that reads the watermark after a further save restores no custody.
 A node that has run an earlier build in between loses its custody too.

@@ -9,18 +9,21 @@ got retry-later for good. No answer was wrong.
 They dropped such a group only with current custody, which a cut-off side cannot get. The heal took the holders out of view, so
 the groups vetoed custody of their whole arc.
 
-**Fix.** A group also ends where a conclusive reconciliation has compared all its holders, two of them with their former stores.
+**Partial fix.** A group also ends where a conclusive reconciliation has compared all its holders, two of them with their former stores.
 The node then lists the keys again, and passes them on by location, like one that never restarted.
 
 **Cost.** None that is known.
 
-**Tests.** `RandomFaultTest.restartsDuringAPartitionLeaveNoVetoAfterTheHeal`, and two in `ForgottenKeysTest`.
+**Tests.** Two in `ForgottenKeysTest`.
 
 ## What remains
 
-By reading, the veto stays if two such nodes never compare those holders between the restart and the heal. In schedule 490 only one of
-the three did, which was enough. The veto cannot simply end, because the keys may exist and the nodes no longer know them.
-Ending it safely needs a query to holders outside the view. A stated node count ends it.
+The veto stays if two such nodes never compare those holders between the restart and the heal. With the partial fix, one of the three did,
+and schedule 490 passed. Later changes altered its timing, and it fails again.
+`RandomFaultTest.restartsDuringAPartitionLeaveNoVetoAfterTheHeal` is expected to fail. A stated node count ends the veto.
 
-No test shows this. Six directed schedules of 112 nodes passed even without the fix, and schedule 490 passes with the heal
-moved into the outage.
+| Option | Why it was not taken |
+|---|---|
+| End the veto once the holders are out of view | The keys may exist, and the nodes no longer know them. |
+| Save each key's location | That passes the schedule, which has a few hundred keys, but does not help a real store. |
+| Dial the distant holders and list their keys again | It should work, and has not been built. |

@@ -25,6 +25,7 @@ import org.zinder.zircon.core.model.Color;
 import org.zinder.zircon.core.model.Contact;
 import org.zinder.zircon.core.model.NodeId;
 import org.zinder.zircon.core.model.Opaque;
+import org.zinder.zircon.core.model.RosterPhase;
 import org.zinder.zircon.core.model.SavedEvidence;
 import org.zinder.zircon.core.model.Seed;
 import org.zinder.zircon.core.model.SizeHistory;
@@ -180,6 +181,11 @@ final class FileStateStore implements StateStore, AutoCloseable {
             return true;
         }
         SavedEvidence.Custody custody = saved.evidence().custody();
+        SavedEvidence.Roster roster = saved.evidence().roster();
+        if (roster.phase() == RosterPhase.FOUNDING) {
+            // A founder would take custody again without a predecessor.
+            roster = new SavedEvidence.Roster(RosterPhase.JOINING, roster.epoch(), List.of(), List.of(), false);
+        }
         SavedState state = new SavedState(
                 saved.color(),
                 saved.entrySeed(),
@@ -190,7 +196,7 @@ final class FileStateStore implements StateStore, AutoCloseable {
                 saved.pendingSeed(),
                 saved.confined(),
                 new SavedEvidence(
-                        saved.evidence().roster(),
+                        roster,
                         new SavedEvidence.Custody(
                                 List.of(),
                                 List.of(),

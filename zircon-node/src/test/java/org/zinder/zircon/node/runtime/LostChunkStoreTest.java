@@ -241,10 +241,13 @@ class LostChunkStoreTest {
     @Test
     void backupFromBeforeTheUpgradeGivesNoCustody() throws IOException {
         SavedState state = FileStateStore.readState(layout.getStateFile());
-        UnwritableStateTest.openStateFile(layout).writeState(state);
-        Files.write(layout.getStateFile(), FileStateStore.encodeState(state));
-
+        FileStateStore.writeState(layout.getStateFile(), state);
         assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
+
+        FileStateStore.writeState(
+                layout.getStateFile(),
+                new SavedState(state.color(), null, List.of(), List.of(), SizeHistory.of(0, 16), null));
+        assertThat(loadEvidenceAtStart().roster().phase()).isEqualTo(RosterPhase.JOINING);
     }
 
     /** The renames have the effect of an unmount and a mount. */
