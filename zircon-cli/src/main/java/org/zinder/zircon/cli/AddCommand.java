@@ -45,12 +45,13 @@ final class AddCommand extends SourceCommand {
         CollectionUpdate update = addCatalog(new CollectionUpdate());
         boolean hasLink = false;
         int excludedCount = 0;
+        ArgumentGroups groups = new ArgumentGroups(sources);
         for (String source : sources) {
             SourceFilter filter = createFilter();
             if (ReadCommand.resemblesLink(source) && !new File(source).exists()) {
                 update.addFilteredLink(EntryPaths.toPrefix(directoryPath), LinkTarget.parseStrictly(source), filter);
                 hasLink = true;
-            } else if (isExcluded(Path.of(source), filter)) {
+            } else if (isExcluded(Path.of(source), filter, groups)) {
                 printNotice("skipping a PATH that --exclude matches: " + source);
                 excludedCount++;
             } else {
@@ -78,9 +79,10 @@ final class AddCommand extends SourceCommand {
     }
 
     /** A shell wildcard makes each file an argument. For a single directory, the patterns concern only its content. */
-    private boolean isExcluded(Path path, SourceFilter filter) throws IOException {
+    private boolean isExcluded(Path path, SourceFilter filter, ArgumentGroups groups) throws IOException {
         requireNonEmpty(path);
         filter.setArgument(path, sources.size() == 1);
+        groups.findSuffix(path).ifPresent(filter::setArgumentSuffix);
         return (sources.size() > 1 || !Files.isDirectory(path))
                 ? filter.excludesArgument(path)
                 : filter.excludesAllEntries();

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -102,6 +103,31 @@ class TransferCommandsTest {
     }
 
     @Test
+    void addExcludesADirectoryInWhichAbsoluteArgumentsDiffer(@TempDir Path root) throws Exception {
+        assertThat(listAddedFiles(root, "scans/private/a.txt", "scans/public/b.txt"))
+                .containsExactly("added\tb.txt");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like a directory above the source", withExceptions = AssertionError.class)
+    void addExcludesADirectoryThatAllAbsoluteArgumentsShare(@TempDir Path root) throws Exception {
+        assertThat(listAddedFiles(root, "private/a.txt", "private/b.txt")).isEmpty();
+    }
+
+    /** Adds absolute paths outside the working directory, and excludes the names private and scans. */
+    private List<String> listAddedFiles(Path root, String... paths) throws Exception {
+        List<String> arguments = new ArrayList<>(List.of(
+                "add", "--exclude=private", "--exclude=scans", "--dry-run", "--data-dir=" + publisherDirectory));
+        for (String path : paths) {
+            Files.createDirectories(root.resolve(path).getParent());
+            arguments.add(Files.writeString(root.resolve(path), path).toString());
+        }
+        return new String(runProcess("", arguments.toArray(String[]::new)).stdout(), UTF_8)
+                .lines()
+                .toList();
+    }
+
+    @Test
     void addAppliesExcludePatternsToItsArgumentsAndLinks() throws Exception {
         Files.createDirectories(directory.resolve("scans/drafts"));
         for (String path : List.of("scans/a.txt", "scans/drafts/b.txt", "c.txt", "d.tmp")) {
@@ -121,6 +147,7 @@ class TransferCommandsTest {
     @CsvSource({
         "., NAME/*, 0, a.txt|b.txt",
         "., NAME/scans/2020/private, 0, a.txt|c.txt",
+        "., **/NAME/scans/2020/private, 0, a.txt|c.txt",
         "scans/2020, /scans/2020/private, 0, a.txt",
         "scans/2020/, **/scans/2020/private/*, 0, a.txt",
         "scans, scans/*, 2, ''"

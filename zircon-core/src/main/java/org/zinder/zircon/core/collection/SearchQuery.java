@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.zinder.zircon.core.table.KeyRange;
 
 /** Words that a file's path or description must all contain. A word that ends in {@code *} matches as a prefix. */
@@ -26,11 +27,16 @@ public final class SearchQuery {
     public static final Pattern UNSPACED_DIGIT_BOUNDARY = Pattern.compile(
             "(?=\\p{Nd})(?<=%1$s)|(?<=\\p{Nd})(?=%1$s)".formatted("[" + UNSPACED_LETTER + "&&\\P{Nd}]"));
 
+    private static final Pattern SEPARATORS = Pattern.compile("[\\p{Z}\\p{P}\\p{S}\\p{Cc}]+");
+
     private final TermAnalyzer analyzer;
     private final String directoryPrefix;
     private final Set<Term> terms = new LinkedHashSet<>();
-    private final List<String> unspacedPrefixes = new ArrayList<>();
+    private final List<UnspacedPrefix> unspacedPrefixes = new ArrayList<>();
     private final Predicate<String> prefilter;
+
+    /** {@code firstSegment} is the first query term of {@code text} in a script without spaces, or empty. */
+    private record UnspacedPrefix(String text, String firstSegment) {}
 
     /** A prefix that {@code maySpanWords} also matches an index term with which it starts. */
     record Term(String text, boolean isPrefix, boolean maySpanWords) {
@@ -85,14 +91,16 @@ public final class SearchQuery {
     }
 
     private void addUnspacedPrefix(List<String> parts) {
+        String firstSegment = "";
         for (String part : parts) {
             boolean isUnspaced = UNSPACED_LETTER.matcher(part).find();
             terms.add(new Term(part, isUnspaced, isUnspaced));
             if (isUnspaced) {
+                firstSegment = part;
                 break;
             }
         }
-        unspacedPrefixes.add(String.join("", parts));
+        unspacedPrefixes.add(new UnspacedPrefix(String.join("", parts), firstSegment));
     }
 
     public String getDirectoryPrefix() {
@@ -106,8 +114,15 @@ public final class SearchQuery {
         Set<String> itemTerms = analyzer.extractIndexTerms(item.getSearchText());
         return terms.stream().allMatch(term -> itemTerms.stream().anyMatch(term::matchesIndexTerm))
                 && unspacedPrefixes.stream()
-                        .allMatch(prefix -> String.join("", analyzer.extractQueryTerms(item.getSearchText()))
-                                .contains(prefix));
+                        .allMatch(prefix -> containsPrefix(item.getSearchText(), itemTerms, prefix));
+    }
+
+    /** A separator in {@code text} may lie between the words of {@code prefix}, but not inside its first segment. */
+    private boolean containsPrefix(String text, Set<String> indexTerms, UnspacedPrefix prefix) {
+        boolean startsWord = indexTerms.stream().anyMatch(term -> term.startsWith(prefix.firstSegment()));
+        return (startsWord ? Stream.of(text) : SEPARATORS.splitAsStream(text))
+                .anyMatch(part ->
+                        String.join("", analyzer.extractQueryTerms(part)).contains(prefix.text()));
     }
 
     /** Whether every document of {@code root} has a posting for each term by which it can match. */

@@ -30,7 +30,17 @@ public final class SourceFilter {
         SPECIAL_FILE
     }
 
-    private record Exclusion(String pattern, String glob, PathMatcher matcher) {}
+    private record Exclusion(String pattern, String glob, PathMatcher matcher) {
+        boolean isAnchored() {
+            return pattern.startsWith("./") || pattern.startsWith("/");
+        }
+
+        /** Whether the glob literally names a directory above the last segment of {@code relativePath}. */
+        boolean namesAncestor(String relativePath) {
+            int index = ("/" + relativePath).indexOf("/" + removeAnchor(glob) + "/");
+            return isAnchored() ? index == 0 : index >= 0;
+        }
+    }
 
     /**
      * The glob of {@code exclusion} and {@code argumentPath} start with a slash, which stands for the same directory.
@@ -62,6 +72,9 @@ public final class SourceFilter {
 
     private static final String ANY_DEPTH_PREFIX = "**/";
     private static final Pattern WILDCARD_SUFFIX = Pattern.compile("/[^/]*[*?\\[{].*");
+
+    /** The usual spellings of a glob for the whole content of a directory. */
+    private static final Pattern ALL_ENTRIES_GLOB = Pattern.compile("(/\\*\\*)*/\\*+");
 
     private final boolean includesHidden;
     private final List<Exclusion> givenExclusions;
@@ -103,17 +116,19 @@ public final class SourceFilter {
                 .map(path -> toGlob(path) + "/")
                 .distinct()
                 .toList();
+        String namedPath =
+                toGlob(endsWithName(givenPath) ? givenPath.toAbsolutePath().normalize() : realPath);
         for (Exclusion exclusion : givenExclusions) {
             prefixes.stream()
                     .filter(exclusion.glob()::startsWith)
                     .forEach(prefix -> exclusions.add(
                             parseExclusion(exclusion.pattern(), exclusion.glob().substring(prefix.length() - 1))));
             if (exclusion.glob().startsWith(ANY_DEPTH_PREFIX)) {
-                // A remainder that has only asterisks would leave out the whole directory.
-                rebaseAtEachDirectory(exclusion, toGlob(givenPath.normalize())).stream()
+                rebaseAtEachDirectory(exclusion, namedPath).stream()
                         .filter(rebased -> rebased.argumentPath().equals("/"))
                         .map(RebasedExclusion::exclusion)
-                        .filter(remainder -> !remainder.glob().matches("[/*]+"))
+                        .filter(remainder -> remainder.pattern().endsWith("/")
+                                || !ALL_ENTRIES_GLOB.matcher(remainder.glob()).matches())
                         .forEach(exclusions::add);
             }
         }
@@ -141,7 +156,7 @@ public final class SourceFilter {
                 .forEach(spelling -> addArgumentSpelling(spelling, isDirectory));
 
         String typedPath = toGlob(path.normalize());
-        boolean isNameTyped = !typedPath.isEmpty() && !path.normalize().endsWith("..");
+        boolean isNameTyped = endsWithName(path);
         boolean isOnlyDirectory = isOnlyArgument && isDirectory;
         String ownName = toGlob(Objects.toString(absolutePath.getFileName(), ""));
         for (Exclusion exclusion : givenExclusions) {
@@ -161,13 +176,20 @@ public final class SourceFilter {
         }
     }
 
+    /** Makes patterns match the directories in {@code relativePath}, the argument's path below one that it shares with other arguments. */
+    public void setArgumentSuffix(Path relativePath) {
+        givenExclusions.stream()
+                .filter(exclusion -> !exclusion.isAnchored() && exclusion.namesAncestor(toGlob(relativePath)))
+                .forEach(exclusion -> argumentPatterns.add(exclusion.pattern()));
+    }
+
+    private static boolean endsWithName(Path path) {
+        return !toGlob(path.normalize()).isEmpty() && !path.normalize().endsWith("..");
+    }
+
     private void addArgumentSpelling(String spelling, boolean isDirectory) {
         for (Exclusion exclusion : givenExclusions) {
-            String segment = "/" + removeAnchor(exclusion.glob()) + "/";
-            boolean isAnchored =
-                    exclusion.pattern().startsWith("./") || exclusion.pattern().startsWith("/");
-            if (!spelling.startsWith("/")
-                    && (isAnchored ? ("/" + spelling).startsWith(segment) : ("/" + spelling).contains(segment))) {
+            if (!spelling.startsWith("/") && exclusion.namesAncestor(spelling)) {
                 argumentPatterns.add(exclusion.pattern());
             }
             rebaseGlob(exclusion.pattern(), exclusion.glob(), spelling)

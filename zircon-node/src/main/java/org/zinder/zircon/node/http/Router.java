@@ -75,7 +75,7 @@ final class Router implements Handler {
     }
 
     private static void requireCoding(Exchange exchange, AsciiString headerName, String supportedCoding) {
-        if (exchange.getHeader(headerName) instanceof String coding && !coding.equalsIgnoreCase(supportedCoding)) {
+        if (!exchange.listHeaderValues(headerName).stream().allMatch(supportedCoding::equalsIgnoreCase)) {
             throw Problem.badRequest("the request header " + headerName + " must be absent or " + supportedCoding
                     + "; send the body uncompressed");
         }

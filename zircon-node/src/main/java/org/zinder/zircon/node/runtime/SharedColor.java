@@ -6,6 +6,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -112,7 +113,11 @@ final class SharedColor implements Closeable {
     }
 
     private static boolean isOwnedByUser(Path path) throws IOException {
-        return Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).getName().equals(System.getProperty("user.name"));
+        UserPrincipal owner = Files.getOwner(path, LinkOption.NOFOLLOW_LINKS);
+        // For a UID without a passwd entry, as in a container, user.name is "?".
+        Path processDirectory = Path.of("/proc/self");
+        return owner.getName().equals(System.getProperty("user.name"))
+                || (Files.exists(processDirectory) && owner.equals(Files.getOwner(processDirectory)));
     }
 
     /** A node that took an unreadable record for an absent one could select a second color. */

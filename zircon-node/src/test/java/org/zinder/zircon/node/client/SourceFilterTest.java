@@ -120,6 +120,8 @@ class SourceFilterTest extends ClientFixture {
         "/scans/*/private/, '', private/b, private/b",
         "**/scans/2020/private/*, private/b, private/b, private/b",
         "**/2020/?, a|2020/c, a|2020/c, a|2020/c",
+        "**/2020/*/, private/b|2020/c, private/b|2020/c, private/b|2020/c",
+        "**/2020/*/*, private/b|2020/c, private/b|2020/c, private/b|2020/c",
         "2020/*, 2020/c, 2020/c, a|private/b|2020/c",
         "/2020/*, 2020/c, 2020/c, a|private/b|2020/c",
         "**/2020/**, 2020/c, 2020/c, a|private/b|2020/c",

@@ -48,6 +48,12 @@ class FileEndpointsTest {
     }
 
     @Test
+    void codingInASecondHeaderGets400() throws Exception {
+        String[] headers = {"Content-Encoding", "identity", "Content-Encoding", "gzip"};
+        assertProblem(server.sendWithToken(API_TOKEN, "POST", "/v1/files", createBytes(100), headers), 400);
+    }
+
+    @Test
     void compressedUploadGets400() throws Exception {
         assertProblem(
                 server.sendWithToken(API_TOKEN, "POST", "/v1/files", createBytes(100), "Content-Encoding", "gzip"),

@@ -12,8 +12,11 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.SetSystemProperty;
 import org.zinder.zircon.core.host.StateStore;
 import org.zinder.zircon.core.host.StateStore.SavedState;
 import org.zinder.zircon.core.model.Color;
@@ -256,6 +259,13 @@ class SharedColorTest {
 
         volunteer.checkVolunteerStart(createVolunteerState(1, true));
         assertThatThrownBy(() -> volunteer.checkVolunteerStart(null)).hasMessageContaining("may hold your color");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @SetSystemProperty(key = "user.name", value = "?")
+    void unreadableStateHomeIsRefusedWithoutAUserName() throws IOException {
+        newVolunteerReadsNothingWhileTheStateHomeIsUnreadable();
     }
 
     @Test

@@ -93,6 +93,8 @@ class FoldingAnalyzerTest {
         "lodz warszawa, Łódź.pdf",
         "楼红, 红楼梦.pdf",
         "toria*, Historia.pdf",
+        "ตาราง*, ตา/รางวัล.pdf",
+        "มาก*, มา กรุงเทพ.pdf",
         "ประวั*, ประเทศ.pdf"
     })
     void queryMissesANameWithoutAllItsWords(String words, String name) throws IOException {

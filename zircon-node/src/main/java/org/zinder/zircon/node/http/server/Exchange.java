@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -72,6 +73,10 @@ public final class Exchange {
 
     public @Nullable String getHeader(CharSequence name) {
         return request.headers().get(name);
+    }
+
+    public List<String> listHeaderValues(CharSequence name) {
+        return request.headers().getAll(name);
     }
 
     public InputStream getBody() {
