@@ -261,6 +261,37 @@ class EntryColorTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "each round probes one seed, and the rounds back off",
+            withExceptions = AssertionError.class)
+    void volunteerProbesEachSeedOnceWithoutBackoff() {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 30);
+        SimulatedNode volunteer = createVolunteerWithRedListing(NatKind.SYMMETRIC, 1, 8);
+        network.getNodes().subList(1, 7).forEach(SimulatedNode::stop);
+
+        volunteer.start();
+        network.runFor(Duration.ofMinutes(1));
+
+        assertThat(Networks.getStatus(volunteer).color()).isEqualTo(Color.GREEN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a paused seed looks like one that is down", withExceptions = AssertionError.class)
+    void volunteerKeepsTheColorOfASeedThatReadsItsDialLate() {
+        network = Networks.startNetwork(1, NetworkProfile.REFERENCE, 18);
+        SimulatedNode volunteer = createVolunteerWithRedListing(NatKind.SYMMETRIC, 0, 2);
+        SimulatedNode redSeed = network.getNodes().getFirst();
+
+        redSeed.pause();
+        volunteer.start();
+        network.runFor(Duration.ofSeconds(25));
+        redSeed.resume();
+        network.runFor(JOIN_TIME);
+
+        assertThat(Networks.getStatus(volunteer).color()).isEqualTo(Color.RED);
+    }
+
+    @Test
     void networkFormsAroundASeedThatRunsAnotherInvite() {
         createNetworkWithGreenSeed();
         for (int count = 2; count < 16; count++) {
