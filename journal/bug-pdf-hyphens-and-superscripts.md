@@ -5,12 +5,21 @@
   view too. The text view showed 10⁶ as "106".
 - **Cause:** Both views drop a hyphen at a line end between lower-case letters, and the search required it. The text view kept the line break
   after other hyphens, and joined items regardless of their height and baseline.
-- **Fix:** A query's hyphen between letters is optional. The text view adds no space after a word's hyphen or dash, and shows smaller text
-  off the baseline as a superscript or subscript.
-- **Cost:** A search for "re-sign" also finds "resign", in an EPUB too.
-- **Tests:** `PdfBrowserTest.wordsThatWrapAtAHyphenAreFoundInBothViews` and `textViewKeepsSuperscriptsAndSubscripts`.
+- **Fix:** A query's hyphen is optional between letters, and white space may follow it inside a word.
+- **Cost:** A search for "re-sign" also finds "resign" and "re- sign", in an EPUB too.
+- **Test:** `PdfBrowserTest.wordsThatWrapAtAHyphenAreFoundInBothViews`.
+
+## Failed attempts
+
+An independent test of the page found that two changes of the text view damaged 4 of 4 documents, with 2 passing controls. Both are undone.
+The test is `PdfBrowserTest.textViewKeepsSuspendedHyphensAndTableCells`.
+
+- **No line break after a word's hyphen or dash.** "16- and 17" became "16-and 17" and was not found, and a column of amounts read "120-450-300".
+- **Smaller text off the baseline as a superscript or subscript.** It also raised table cells, and the line after a drop capital.
 
 ## Open
 
-The text view shows a wrapped "anti-war" as "antiwar". A PDF draws the same glyph for hyphenation, so keeping it would show "infor-mation".
+The text view shows 10⁶ as "106". The test is `KnownIssuesBrowserTest.textViewKeepsSuperscriptsAndSubscripts`.
+
+The text view shows a wrapped "Jean-Paul" as "Jean- Paul", and "anti-war" as "antiwar". A PDF draws the same glyph for hyphenation, so keeping it would show "infor-mation".
 The test is `KnownIssuesBrowserTest.textViewKeepsTheHyphenOfAWrappedCompound`.

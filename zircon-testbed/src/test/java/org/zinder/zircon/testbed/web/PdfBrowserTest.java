@@ -62,23 +62,19 @@ class PdfBrowserTest extends BrowserTestBase {
         browser.waitForElement(".search input").sendKeys(query, Keys.ENTER);
         browser.waitForText(".search", "1 of 1");
         browser.clickButton("Text view");
-        browser.waitForFrameText("1914-1918");
+        browser.waitForFrameText("1918");
         browser.waitForElement(".book .search input").sendKeys(query, Keys.ENTER);
         browser.waitForText(".book .search", "1 of 1");
     }
 
     @Test
-    void textViewKeepsSuperscriptsAndSubscripts() throws IOException {
+    void textViewKeepsSuspendedHyphensAndTableCells() throws IOException {
         browser.resizeWindow(Browser.PHONE_SIZE);
-        openFile("a.pdf", PdfFixture.createTextPage("""
-                /Text 7 Tf 4 Ts (1) Tj /Text 10 Tf 0 Ts (5 t of CO) Tj /Text 7 Tf -2 Ts (2) Tj
-                /Text 10 Tf 0 Ts (/10) Tj /Text 7 Tf 4 Ts (6) Tj
-                /Text 10 Tf 0 Ts 0 -12 Td (S) Tj /Text 7 Tf (MALL) Tj
-                """));
-        browser.waitForFrameText("SMALL");
+        openFile("a.pdf", PdfFixture.createTextPage("12 TL (16-) ' (and 17) ' /Text 7 Tf 60 3 Td (45 days) Tj"));
+        browser.waitForFrameText("days");
 
         assertThat(browser.evaluateScript(FRAME + ".querySelector('p').innerHTML"))
-                .isEqualTo("<sup>1</sup>5 t of CO<sub>2</sub>/10<sup>6</sup>\nSMALL");
+                .isEqualTo("16-\nand 17 45 days");
     }
 
     @Test

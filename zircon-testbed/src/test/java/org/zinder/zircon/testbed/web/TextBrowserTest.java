@@ -54,6 +54,22 @@ class TextBrowserTest extends BrowserTestBase {
                 "a.epub",
                 EpubFixture.createBook(3, template.formatted("", "gbk", 4).getBytes(GBK)));
         waitForValidText(CHINESE + 4);
+        openFile(
+                "a.html", template.formatted(" encoding='gbk'", "iso-8859-1", 5).getBytes(GBK));
+        waitForValidText(CHINESE + 5);
+    }
+
+    @Test
+    void styleRulesDoNotHideVisibleContentOfUnknownElements() throws IOException {
+        String html = """
+                <style>:not(:defined) { visibility: hidden } .panel { display: none } .panel[active] { display: block }</style>
+                <form>one</form> <nobr class=a>two</nobr> <fieldset class=panel active>three</fieldset>
+                <span><template shadowrootmode=open><b class=panel><slot></slot></b></template>four</span> end
+                """;
+        openFile("a.html", html.getBytes(UTF_8));
+        browser.waitForFrameText("end");
+
+        assertThat(browser.evaluateScript(FRAME + ".body.innerText.trim()")).isEqualTo("one two three four end");
     }
 
     @Test
@@ -64,12 +80,9 @@ class TextBrowserTest extends BrowserTestBase {
                 <link rel=stylesheet href="data:text/css;base64,LmN7ZGlzcGxheTpub25lfQ==">
                 <link rel=stylesheet href="data:text/css;base64,?">
                 <i class=a>link</i><i class=b>data</i><i class=c>base64</i><i class=d>decomposed</i>
-                <x-post><template shadowrootmode=open><style>p { display: none }</style>
-                <p>one <slot name=first>fallback</slot> <x-y><template shadowrootmode=closed>three <slot></slot></template><slot></slot></x-y></p>
-                </template>four<b slot=first>two</b><b slot=absent>unassigned</b></x-post><template>inert</template>
+                <p>one</p><template>inert</template>
                 <fieldset><legend>Dose 1</legend>5 mg</fieldset><xmp>12
-                34</xmp>5<form><input name=attributes><input name=getAttribute>6</form>7
-                <x-y hidden>custom</x-y><form style="display:none">form</form><dialog>closed</dialog><img src="\u00e9.svg">
+                34</xmp>5<img src="\u00e9.svg">
                 """;
         String link = publishTexts(Map.of(
                 "a.html", html,
@@ -79,8 +92,7 @@ class TextBrowserTest extends BrowserTestBase {
                 "e\u0301.svg", "<svg xmlns='http://www.w3.org/2000/svg' width='70' height='20'/>"));
         browser.openLink(link + "/a.html");
 
-        browser.waitForScript(FRAME
-                + ".body.innerText.trim().replace(/\\n+/g, '|') === 'one two three four|Dose 1|5 mg|12|34|5|6|7'");
+        browser.waitForScript(FRAME + ".body.innerText.trim().replace(/\\n+/g, '|') === 'one|Dose 1|5 mg|12|34|5'");
         browser.waitForScript(FRAME + ".querySelector('img').naturalWidth === 70");
     }
 

@@ -16,14 +16,8 @@ const createSet = (names) => new Set(names.split(/\s+/));
 const HTML_ELEMENTS = createSet(`a abbr address article aside b bdi bdo big blockquote br caption center cite code col
   colgroup dd del details dfn div dl dt em figcaption figure font footer h1 h2 h3 h4 h5 h6 header hr i ins kbd li
   main mark nav ol p pre q rp rt ruby s samp section small span strike strong sub summary sup table tbody td tfoot
-  th thead time tr tt u ul var wbr dialog fieldset legend`);
-/** frame.html styles `zircon-block` and `zircon-inline`, which have no behavior and match no type selector of a document. */
-const REPLACEMENTS_BY_TAG = new Map([
-  ...["listing", "plaintext", "xmp"].map((tag) => [tag, "pre"]),
-  ...["dir", "form", "hgroup", "menu", "search"].map((tag) => [tag, "zircon-block"]),
-]);
-const TABLE_CONTAINERS = createSet("table tbody tfoot thead tr");
-const STRUCTURE_ELEMENTS = createSet("body frameset head html");
+  th thead time tr tt u ul var wbr`);
+const PREFORMATTED_ELEMENTS = createSet("listing plaintext xmp");
 const MATHML_ELEMENTS = createSet(`maction math menclose merror mfrac mi mmultiscripts mn mo mover mpadded mphantom
   mprescripts mroot mrow ms mspace msqrt mstyle msub msubsup msup mtable mtd mtext mtr munder munderover none
   semantics`);
@@ -111,15 +105,10 @@ export class DocumentCopier {
     yield* this.#copyChildren(source, copy);
   }
 
-  /** An element that starts a line, or whose attributes may hide it, is replaced by an inert one. */
+  /** The attributes of `source` are dropped: a copy would match only some of its style rules, which can hide content. */
   *#copyUnknownElement(source, tag, parent) {
-    const needsReplacement = REPLACEMENTS_BY_TAG.has(tag) || (!STRUCTURE_ELEMENTS.has(tag) && !NOTICES_BY_TAG.has(tag)
-      && parent.namespaceURI !== MATHML_NAMESPACE && source.matches(":is([class], [hidden], [id], [style]):not(:empty)"));
-    // Old pages put a form between the rows or cells of a table, where its replacement would become a cell.
-    if (!needsReplacement || TABLE_CONTAINERS.has(parent.localName)) return yield* this.#copyChildren(source, parent);
-    const replacement = this.#appendElement(REPLACEMENTS_BY_TAG.get(tag) ?? "zircon-inline", parent);
-    this.#copyAttributes(source, replacement);
-    yield* this.#copyChildren(source, replacement);
+    yield* this.#copyChildren(source, PREFORMATTED_ELEMENTS.has(tag) ? this.#appendElement("pre", parent) : parent);
+    if (tag === "legend") this.#appendElement("br", parent);
   }
 
   #appendElement(tag, parent) {

@@ -1,7 +1,5 @@
 // Parses HTML and XML into inert documents, which load and run nothing.
 
-import { flattenShadowRoots } from "./shadow-roots.js";
-
 const LOWER_CASE_NAMESPACES = new Set([null, "http://www.w3.org/1999/xhtml", "http://www.w3.org/1998/Math/MathML"]);
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const NAME_WITH_UPPER_CASE = /^(?=.*[A-Z])[A-Za-z][A-Za-z\d-]*$/;
@@ -16,7 +14,7 @@ const RAW_TEXT_OR_CDATA = /<(script|style)[\s>].*?(?:<\/\1|$)|<!\[CDATA\[(.*?)(?
 
 /**
  * Converters leave stale declarations. UTF-8 applies if `bytes` are valid in it, and either declaration or the default
- * of XML names it. Otherwise XML prefers its own declaration, and HTML the `meta` element.
+ * of XML names it. Otherwise the XML declaration takes precedence over the `meta` element.
  */
 export function findDeclaredEncoding(bytes, isXml) {
   const prefix = new TextDecoder("ascii").decode(bytes.subarray(0, DECLARATION_BYTES)).replace(/<!--.*?-->/gs, "");
@@ -24,7 +22,7 @@ export function findDeclaredEncoding(bytes, isXml) {
   const metaLabel = META_ENCODING_DECLARATION.exec(prefix)?.[1];
   const declaresUtf8 = (isXml && xmlLabel === undefined) || [xmlLabel, metaLabel].some((label) => /^utf-?8$/i.test(label));
   if (declaresUtf8 && isUtf8Text(bytes)) return "utf-8";
-  return isXml ? xmlLabel ?? metaLabel : metaLabel ?? xmlLabel;
+  return xmlLabel ?? metaLabel;
 }
 
 /** `bytes` may end inside a character. ISO-2022-JP is valid UTF-8 too, but has escape characters. */
@@ -45,7 +43,7 @@ export function parseMarkup(text, isXhtml) {
   const xml = isXhtml ? parseXml(text) : null;
   if (xml !== null && Document.prototype.querySelector.call(xml, "parsererror") === null) return normalizeHtmlNames(xml);
   const html = text.replace(SELF_CLOSED_RAW_TEXT_ELEMENT, "<$1$2></$1>");
-  return flattenShadowRoots(new DOMParser().parseFromString(isXhtml ? convertXmlSyntax(html) : html, "text/html"));
+  return new DOMParser().parseFromString(isXhtml ? convertXmlSyntax(html) : html, "text/html");
 }
 
 /** Gives the names of HTML, MathML and SVG elements and their attributes the case that the HTML parser would. */

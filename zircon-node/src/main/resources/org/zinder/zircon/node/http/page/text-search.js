@@ -58,8 +58,9 @@ function findPhrase(parts, query) {
   const phrase = indexText([{ text: query }]).text.trim();
   if (phrase === "") return [];
   const { text, positions } = indexText(parts);
-  // A hyphen between letters is optional, because the text of a PDF loses it at the end of a line.
-  const pattern = phrase.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&").replace(/(?<=\p{L})-(?=\p{L})/gu, "-?");
+  // At the end of a PDF's line, a hyphen is followed by a line break, or is lost between letters.
+  const pattern = phrase.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")
+    .replace(/(?<=\p{L})-(?=\p{L})/gu, "(?:-)?").replace(/(?<=\S)-(?=\S)/g, "- ?");
   return Array.from(text.matchAll(new RegExp(pattern, "g")),
     ({ 0: { length }, index }) => [positions[index], positions[index + length - 1]]);
 }
@@ -68,9 +69,9 @@ function findPhrase(parts, query) {
 export function* listTextParts(body) {
   const walker = body.ownerDocument.createTreeWalker(body, NodeFilter.SHOW_TEXT | NodeFilter.SHOW_ELEMENT);
   for (let node = walker.nextNode(); node !== null; node = walker.nextNode()) {
-    if (/^(br|p|div|li|td|h\d|pre|legend|zircon-block)$/.test(node.localName)) yield { text: " ", node };
+    if (/^(br|p|div|li|td|h\d|pre)$/.test(node.localName)) yield { text: " ", node };
     if (node.nodeType !== Node.TEXT_NODE) continue;
-    if (!node.parentElement.closest("style, [hidden], dialog:not([open]), .zircon-section-end, .zircon-notice")) yield { text: node.data, node };
+    if (!node.parentElement.closest("style, [hidden], .zircon-section-end, .zircon-notice")) yield { text: node.data, node };
   }
 }
 
