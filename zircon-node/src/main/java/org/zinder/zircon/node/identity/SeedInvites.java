@@ -126,6 +126,7 @@ public final class SeedInvites {
      */
     void renameOutdatedFiles() throws IOException {
         for (Seed seed : authority.getBulletin().seeds()) {
+            rejectAmbiguousFile(seed);
             if (hasOutdatedFile(seed)) {
                 Path file = getFile(seed.address());
                 Path target = directory.resolve("former-" + readIdentity(file).id() + ".invite");
@@ -151,17 +152,40 @@ public final class SeedInvites {
         new SeedIdFile(authorityDirectory).writeEntries(entries);
     }
 
-    /** Whether the bulletin has changed the invite of {@code seed} since the last command, and its valid file has not. */
-    private boolean hasOutdatedFile(Seed seed) throws IOException {
+    /** Throws if both the file and the bulletin name a new invite for {@code seed}, since either can be the later one. */
+    private void rejectAmbiguousFile(Seed seed) throws IOException {
+        if (!hasOverridingFile(seed)) {
+            return;
+        }
+        SeedIdFile.Entry current = readSeedIds(seed.address());
+        if (new SeedIdFile(authorityDirectory).findEntry(current.fileName()).orElse(null)
+                        instanceof SeedIdFile.Entry last
+                && !last.fileId().equals(current.fileId())
+                && !List.of(last.fileId(), last.bulletinId()).contains(current.bulletinId())) {
+            throw new InvalidIdentityException(getFile(seed.address()) + " holds invite " + current.fileId()
+                    + ", the bulletin names " + current.bulletinId() + ", and both have changed since the last command;"
+                    + " move the file out of the directory and repeat the command. Copy it back afterwards only if"
+                    + " the seed is to run with it");
+        }
+    }
+
+    /** Whether the file of {@code seed} holds a valid invite that differs from the one in the bulletin. */
+    private boolean hasOverridingFile(Seed seed) throws IOException {
         Path file = getFile(seed.address());
         // Diverging bulletins do not tell which of their invites is the later one.
         if (seed.identity() == null || authority.hasDivergingSeeds() || !SmallFiles.isPresent(file)) {
             return false;
         }
         Seed.Identity fromFile = readIdentity(file);
-        if (fromFile.equals(seed.identity()) || authority.getBulletin().isRevoked(fromFile.id())) {
+        return !fromFile.equals(seed.identity()) && !authority.getBulletin().isRevoked(fromFile.id());
+    }
+
+    /** Whether the bulletin has changed the invite of {@code seed} since the last command, and its valid file has not. */
+    private boolean hasOutdatedFile(Seed seed) throws IOException {
+        if (!hasOverridingFile(seed)) {
             return false;
         }
+        Seed.Identity fromFile = readIdentity(getFile(seed.address()));
         SeedIdFile.Entry current = readSeedIds(seed.address());
         if (new SeedIdFile(authorityDirectory).findEntry(current.fileName()).orElse(null)
                 instanceof SeedIdFile.Entry last) {

@@ -114,6 +114,30 @@ class AuthorityRecoveryTest {
     }
 
     @Test
+    void restoredUnsignedCopyDoesNotRevertASeedIdentity() throws IOException {
+        Path seedFile = seedInvites.getFile(SEEDS.getFirst());
+        Path idFile = directory.resolve(SeedIdFile.FILE_NAME);
+        Invite firstCopy = Invite.read(createPublisher());
+        SignedBulletin backup = issueBulletin(NO_CHANGES).bulletin();
+        String backupIds = Files.readString(idFile);
+        Invite.read(createPublisher()).write(seedFile);
+        SignedBulletin ofNode = issueBulletin(NO_CHANGES).bulletin();
+        restoreBulletin(backup);
+        firstCopy.write(seedFile);
+        Files.writeString(idFile, backupIds);
+        BulletinFile.write(bulletinFile, ofNode.encoded());
+
+        assertThatThrownBy(this::createPublisher).hasMessageContaining(seedFile + " holds invite");
+        assertThatThrownBy(() -> issueBulletin(NO_CHANGES)).hasMessageContaining(seedFile + " holds invite");
+
+        Files.delete(seedFile);
+        assertThat(Invite.read(createPublisher()).findSignedBulletin()).contains(ofNode.encoded());
+        firstCopy.write(seedFile);
+        Seed seed = issueBulletin(NO_CHANGES).bulletin().content().seeds().getFirst();
+        assertThat(seed.identity()).isEqualTo(Seed.Identity.of(firstCopy.getMember()));
+    }
+
+    @Test
     void nextBulletinMergesTheDivergingOnesOfANode() throws IOException {
         Path publisher = createPublisher();
         SignedBulletin backup = issueBulletin(NO_CHANGES).bulletin();
