@@ -15,3 +15,9 @@ To refuse after every copy would have broken the released instructions, which ar
 Invites that were minted before the fix keep the previous identity until their node receives a later bulletin.
 
 **Tests.** `BulletinIssuerTest.bulletinOfANewInviteNamesTheCopiedSeedInvite` and `AuthorityRecoveryTest.changedSeedColorRequiresAMergeBeforeMinting`.
+
+## Open
+
+By reading, an authority that was restored without the network's bulletin signs a diverging one if a seed's file differs. Nodes merge both, keep every
+revocation, stamp key and seed address, and report `bulletin_conflict`. Until the operator merges them, the former identity of a seed can win, and removed
+seeds are listed again. The authority cannot detect this offline. Refusing to sign would prevent it, at the cost named above.

@@ -54,7 +54,7 @@ partial and gradual partitions, and a cut of exactly the holders of the newest c
 both sides, and at the end requires ordinary work to succeed. dd1113b failed 11 of the first 20 seeds. The first version of the rules
 failed 5 of 33 seeds. Each later rule below answers a failing seed, and most have a directed test in `DenialEvidenceTest`.
 With all of them, the code shortly before f4a4c75 passed 420 of 420 seeds, and a3bef6a the 268 seeds of an unfinished run.
-Seeds 1 to 450 passed in batches of 50 on commits from 88a5e518 to 4e66b4f3.
+At 994d2454, seeds 1 to 500 gave no wrong answer. All recovered except [seed 490](bug-veto-outlasts-partition.md).
 
 | Failure | Rule |
 |---|---|

@@ -197,3 +197,14 @@ An independent reviewer, a model that wrote none of the changes, read each chang
 | The splits of `AuditTest` and `DenialEvidenceTest` | No assertion, limit or seed was lost. |
 | `SlowDownlinkTest`, `CongestionControllerTest`, `HistoryCheckerTest`, `PlainCurlTest` | Stricter. |
 | The others | As strict, or they follow a behavior that a fix changed on purpose. |
+
+## Tests that changed between 76483ae1 and 21476cfe
+
+Another such reviewer read these changes, and those to five checkers of the testbed since dd1113b.
+
+| Changed test | Verdict |
+|---|---|
+| `EntryColorTest` waits 7 minutes instead of 40 s | Looser, because a restart now deliberately delays a color change by 5 minutes. |
+| An expected failure of `LostChunkStoreTest` was deleted | It is restored. |
+| `Workload` also samples parity and index chunks | Fewer data chunks, but stricter overall. |
+| The others | As strict, or stricter. |

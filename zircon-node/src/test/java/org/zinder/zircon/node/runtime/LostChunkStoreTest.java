@@ -266,6 +266,22 @@ class LostChunkStoreTest {
         assertThat(results).containsExactly(false, true);
     }
 
+    /** The renames have the effect of an unmount and a mount. A read-only or frozen disk also takes no marker. */
+    @Test
+    @ExpectedToFail(
+            value = "a disk that accepts no write keeps outdated custody",
+            withExceptions = AssertionError.class)
+    void nodeThatCouldWriteNothingStartsWithoutOutdatedCustody(@TempDir Path disk) throws IOException {
+        try (ResourceStack resources = new ResourceStack()) {
+            NodeFiles files = NodeFiles.openDataDirectory(loader.load(null), Runnable::run, resources);
+            Files.move(layout.path(), disk.resolve("data"));
+            files.stateStore().save(UnwritableStateTest.createState(1));
+        }
+        Files.move(disk.resolve("data"), layout.path());
+
+        assertThat(loadEvidenceAtStart().custody().arcs()).isEmpty();
+    }
+
     private long readStoreId() throws IOException {
         try (SqliteChunkStore store = openStore(layout)) {
             return store.getStoreId();
